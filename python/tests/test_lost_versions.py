@@ -61,6 +61,21 @@ def test_a_backup_holds_all_else_although_an_old_version_is_damaged_on_every_nod
     mishaps.run("cluster restore backup --kit node-1 --data restored --skip-damaged-versions")
 
 
+def test_a_study_does_not_go_back_to_a_version_that_no_node_has(mishaps):
+    mishaps.begin()
+    mishaps.advance(2)
+    damage_every_copy(mishaps, 1)
+    mishaps.run("study sign-restore charter.json --from-version 1 --at-version 2 --root root --out back.json")
+
+    def is_refused() -> bool:
+        run = mishaps.attempt("study restore back.json --kit operator --timeout 1s")
+        assert run.returncode != 0
+        return "no node gives version 1" in run.stderr
+
+    wait_for(is_refused, "the reason")
+    assert mishaps.status()["version"] == 2
+
+
 def test_a_backup_is_restored_although_an_old_version_has_rotted_in_it(mishaps):
     mishaps.begin()
     mishaps.advance(2)

@@ -22,7 +22,11 @@ pub struct Studies {
 ///
 /// A node uses it to tell when it may drop what it keeps for a round.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Cursors(BTreeMap<Digest, Cursor>);
+pub struct Cursors {
+    rounds: BTreeMap<Digest, Cursor>,
+    /// The number of each study's newest version, or `None` if that is deleted.
+    newest: BTreeMap<Digest, Option<u64>>,
+}
 
 /// Follows [`Studies::files`] as a ledger goes on, so that a node need not list every version to see what has changed.
 #[derive(Default)]
@@ -62,7 +66,11 @@ impl Studies {
     }
 
     pub fn cursors(&self) -> Cursors {
-        Cursors(self.iter().map(|study| (study.digest, study.cursor())).collect())
+        let newest = |study: &Study| (!study.versions().is_erased()).then(|| study.newest().number);
+        Cursors {
+            rounds: self.iter().map(|study| (study.digest, study.cursor())).collect(),
+            newest: self.iter().map(|study| (study.digest, newest(study))).collect(),
+        }
     }
 
     pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = &mut Study> {
@@ -94,7 +102,7 @@ impl FileWatch {
 
 impl Cursors {
     pub fn iter(&self) -> impl Iterator<Item = (Digest, Cursor)> {
-        self.0.iter().map(|(&study, &cursor)| (study, cursor))
+        self.rounds.iter().map(|(&study, &cursor)| (study, cursor))
     }
 
     /// The rounds under way, each with its stage.
@@ -105,10 +113,22 @@ impl Cursors {
 
     /// Whether the round has left this stage behind. A round of an unknown study has not: this node may be lagging.
     pub fn is_past(&self, round: RoundId, stage: Stage) -> bool {
-        self.0.get(&round.study).is_some_and(|cursor| (cursor.round, cursor.stage) > (round.number, stage))
+        self.rounds
+            .get(&round.study)
+            .is_some_and(|cursor| (cursor.round, cursor.stage) > (round.number, stage))
     }
 
     pub fn has_ended(&self, round: RoundId) -> bool {
         self.is_past(round, Stage::Unmask)
+    }
+
+    /// Whether the study has got to this version.
+    pub fn has_reached(&self, study: Digest, version: u64) -> bool {
+        self.newest.get(&study).is_some_and(|&newest| newest >= Some(version))
+    }
+
+    /// Whether even the study's newest version is deleted, so that it will never make another.
+    pub fn is_erased(&self, study: Digest) -> bool {
+        self.newest.get(&study) == Some(&None)
     }
 }

@@ -256,7 +256,7 @@ impl Node {
 
     /// A restore may first have to fetch its version from the archive.
     pub fn may_move_a_model(operation: &Operation) -> bool {
-        matches!(operation, Operation::Steer { act: Steering::Restore(_) | Steering::Amend(_), .. })
+        matches!(operation, Operation::Steer { act, .. } if act.may_copy_a_version() || matches!(act, Steering::Amend(_)))
     }
 
     /// How long the node may be silent about an operator's act.

@@ -104,7 +104,7 @@ async fn check_deal(
     };
     let Some((_, max_bytes)) = share_sizes(log, round).ok()? else { return Some(ShareCheck::Unchecked) };
     let holders = log.ledger().open_round(round)?.holders()?.clone();
-    let label = FileLabel { hash: place.file, study: round.study, round: round.number };
+    let label = FileLabel::of_round(place.file, round.study, round.number);
     let admits = |bytes| quotas.admit_shares(log, node, round, bytes).unwrap_or(false);
     let _turn = quotas.turn(node, Work::Fetch).await;
     let file = shares.proposed_file(label, max_bytes, admits).await.ok()?;

@@ -39,11 +39,12 @@ pub async fn model(
     }
     let saved = find(&call, Some(version)).await?;
     let (study, saved) = saved.ok_or_else(|| Failure::Rejected(format!("version {version} is not saved")))?;
+    call.insist_on(offset <= saved.bytes, Refusal::Malformed).await?;
+    call.confirm_standing().await?;
+    // The ledger is current only now, and a node that lagged may just have heard of the deletion.
     if call.log.ledger().studies().get(study).is_some_and(|study| study.versions().is_deleted(version)) {
         return Err(Failure::Rejected(Rejection::Deleted(version).to_string()));
     }
-    call.insist_on(offset <= saved.bytes, Refusal::Malformed).await?;
-    call.confirm_standing().await?;
     if compact {
         downloads.send_compact_step(study, saved, offset).await
     } else {

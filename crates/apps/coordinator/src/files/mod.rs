@@ -89,13 +89,14 @@ struct Index {
     on_disk: BTreeSet<Digest>,
     /// The files that have joined or left `on_disk` since [`Files::take_changed`].
     changed: BTreeSet<Digest>,
+    /// The files that are in the store but not in `on_disk`, because they are damaged or their removal has failed.
     damaged: BTreeSet<Digest>,
     /// The files that were read last, with the newest at the end. A slow reader holds none open by itself.
     open: VecDeque<Arc<Object>>,
     arrivals: BTreeMap<Digest, Arc<Arrival>>,
     steps: BTreeMap<Digest, Step>,
-    /// Files that the log may yet name, each with a round that made it.
-    promised: BTreeSet<(Digest, RoundId)>,
+    /// Files that the log may yet name.
+    promised: BTreeSet<FileLabel>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -161,7 +162,8 @@ impl Files {
 
     /// A file that this round has made. Only the planted bug `ModelServedBeforeSaved` uses it.
     pub fn draft(&self, round: RoundId) -> Option<Digest> {
-        self.0.index.lock().promised.iter().find(|(_, made_in)| *made_in == round).map(|(hash, _)| *hash)
+        let is_its = |label: &&FileLabel| (label.study, label.round) == (round.study, round.number);
+        self.0.index.lock().promised.iter().find(is_its).map(|label| label.hash)
     }
 
     /// Says that this node is making this version of a study. Until the guard is dropped, none of its files is fetched.
@@ -191,22 +193,35 @@ impl Files {
         if self.has(label.hash) { Ok(()) } else { self.write(content).await }
     }
 
-    /// Those of the `unwanted` files that are here, and are not of a round that has yet to end.
+    /// Holds a file, whether it is here yet or not, until its label [is over](FileLabel::is_over).
+    pub fn promise(&self, label: FileLabel) {
+        self.0.index.lock().promised.insert(label);
+    }
+
+    /// Those of the `unwanted` files that are here, sound or not, and are no longer promised.
     pub fn surplus(&self, unwanted: &BTreeSet<Digest>, cursors: &Cursors) -> Vec<Digest> {
-        let Index { on_disk, promised, .. } = &mut *self.0.index.lock();
-        promised.retain(|&(_, round)| !cursors.has_ended(round));
-        let is_promised = |hash: &Digest| promised.iter().any(|(promised, _)| promised == hash);
-        on_disk.intersection(unwanted).filter(|hash| !is_promised(hash)).copied().collect()
+        let index = &mut *self.0.index.lock();
+        index.promised.retain(|label| !label.is_over(cursors));
+        let stored = index.on_disk.intersection(unwanted).chain(index.damaged.intersection(unwanted));
+        stored.copied().filter(|&hash| !index.is_promised(hash)).collect()
+    }
+
+    /// Whether the file takes up room here, even if it is damaged.
+    pub fn takes_room(&self, hash: Digest) -> bool {
+        let index = self.0.index.lock();
+        index.on_disk.contains(&hash) || index.damaged.contains(&hash)
     }
 
     /// Removes a surplus file, unless a round has made it again meanwhile. The chunks that other files share stay.
     pub async fn remove(&self, hash: Digest) -> io::Result<()> {
         let _turn = self.turn(hash, Work::Disk).await;
-        if !self.0.index.lock().strike_unless_promised(hash) {
+        if !self.0.index.lock().begin_removal(hash) {
             return Ok(());
         }
         let store = self.0.store.clone();
-        Ok(blocking(move || store.remove(hash)).await?)
+        blocking(move || store.remove(hash)).await?;
+        self.0.index.lock().damaged.remove(&hash);
+        Ok(())
     }
 
     /// Like [`Self::remove`], but leaves an ordinary file under another name, for an operator to find.
@@ -232,10 +247,6 @@ impl Files {
 
     pub fn has(&self, hash: Digest) -> bool {
         self.0.index.lock().on_disk.contains(&hash)
-    }
-
-    fn promise(&self, FileLabel { hash, study, round }: FileLabel) {
-        self.0.index.lock().promised.insert((hash, RoundId { study, number: round }));
     }
 
     fn note_stored(&self, hash: Digest) {
@@ -291,7 +302,7 @@ impl Files {
 
 impl Index {
     fn is_promised(&self, hash: Digest) -> bool {
-        self.promised.iter().any(|(promised, _)| *promised == hash)
+        self.promised.iter().any(|label| label.hash == hash)
     }
 
     fn opened(&mut self, hash: Digest) -> Option<Arc<Object>> {
@@ -320,8 +331,17 @@ impl Index {
         was_listed
     }
 
-    fn strike_unless_promised(&mut self, hash: Digest) -> bool {
-        !self.is_promised(hash) && self.strike(hash)
+    /// Says whether the file may be removed. It counts as damaged until that has succeeded, so a failure is tried again.
+    fn begin_removal(&mut self, hash: Digest) -> bool {
+        if self.is_promised(hash) {
+            return false;
+        }
+        if self.strike(hash) {
+            self.damaged.insert(hash);
+        }
+        // A repair that is under way must not finish in a file that has gone.
+        self.arrivals.remove(&hash);
+        self.damaged.contains(&hash)
     }
 }
 

@@ -149,12 +149,13 @@ impl NewFile {
 
     /// Returns once the file is durable. It stays until the round is over, and then if the log names it.
     pub async fn keep(self, study: Digest, round: u64) -> io::Result<(FileLabel, Content)> {
-        let label = FileLabel { hash: self.hash().await?, study, round };
+        let label = FileLabel::of_round(self.hash().await?, study, round);
         self.files.promise(label);
         Ok((label, self.finish().await?))
     }
 
-    pub(super) async fn finish(mut self) -> io::Result<Content> {
+    /// Returns once the file is durable. It stays only if it is promised, or if the log names it.
+    pub async fn finish(mut self) -> io::Result<Content> {
         let hash = self.hash().await?;
         let draft = self.draft.take().and_then(Arc::into_inner);
         let draft = draft.ok_or_else(|| io::Error::other("a chunk is still being written"))?;

@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, RoundTrip, Time};
-use wardround_ledger::{BootId, Handover, Ledger, NodeId};
+use wardround_ledger::{BootId, Cursors, Handover, Ledger, NodeId};
 use wardround_protocol::{NodeStatus, RoundId};
 
 use super::vitals::Condition;
@@ -77,12 +77,34 @@ pub struct PartialSum {
     pub words: Bytes,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+/// Names a file that the log may yet name, and says for how long a node must hold it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FileLabel {
     pub hash: Digest,
     pub study: Digest,
     /// The round that made it, or the first that could train on it.
     pub round: u64,
+    /// Set in place of a round if an operator's act is to make the file this version.
+    pub version: Option<u64>,
+}
+
+impl FileLabel {
+    pub fn of_round(hash: Digest, study: Digest, round: u64) -> Self {
+        Self { hash, study, round, version: None }
+    }
+
+    pub fn of_version(hash: Digest, study: Digest, version: u64) -> Self {
+        Self { hash, study, round: 0, version: Some(version) }
+    }
+
+    /// Whether the entry that the file was held for can no longer come. A ledger that lags never says so too early.
+    pub fn is_over(&self, cursors: &Cursors) -> bool {
+        let is_past = match self.version {
+            Some(version) => cursors.has_reached(self.study, version),
+            None => cursors.has_ended(RoundId { study: self.study, number: self.round }),
+        };
+        is_past || cursors.is_erased(self.study)
+    }
 }
 
 /// Names the chunks of a batch or an upload, from the `first` on.

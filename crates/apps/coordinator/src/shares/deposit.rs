@@ -90,7 +90,7 @@ impl Shares {
             (Digest::of_large(&bytes), bytes, file)
         })
         .await;
-        let label = FileLabel { hash, study: round.study, round: round.number };
+        let label = FileLabel::of_round(hash, round.study, round.number);
         let (here, storing_nodes) = tokio::join!(
             self.store.keep(label, file, bytes.clone()),
             copy_to_peers(&self.log, &self.gossip, |peer| peer.keep_share_file(label, bytes.clone())),

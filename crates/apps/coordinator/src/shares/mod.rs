@@ -221,6 +221,6 @@ impl Shares {
         let ledger = self.log.ledger();
         let Some(round) = ledger.round_of(study) else { return Vec::new() };
         let files = round.share_files().filter(|(hash, nodes)| test(&ledger, **hash, nodes));
-        files.map(|(&hash, _)| FileLabel { hash, study, round: round.number() }).collect()
+        files.map(|(&hash, _)| FileLabel::of_round(hash, study, round.number())).collect()
     }
 }

@@ -167,11 +167,11 @@ async fn decode(label: FileLabel, bytes: Bytes) -> io::Result<ShareFile> {
     .await
 }
 
-fn name(FileLabel { hash, study, round }: FileLabel) -> String {
+fn name(FileLabel { hash, study, round, .. }: FileLabel) -> String {
     format!("{study}-{round}-{hash}")
 }
 
 fn parse(name: &str) -> Option<FileLabel> {
     let [study, round, hash] = name.split('-').collect::<Vec<_>>().try_into().ok()?;
-    Some(FileLabel { hash: hash.parse().ok()?, study: study.parse().ok()?, round: round.parse().ok()? })
+    Some(FileLabel::of_round(hash.parse().ok()?, study.parse().ok()?, round.parse().ok()?))
 }

@@ -241,7 +241,7 @@ impl Gauge {
     /// A count that grows with each saved version, by the room that it takes.
     fn saved_bytes(&self, ledger: &Ledger) -> u64 {
         let of_study =
-            |study: &Study| study.newest().number.saturating_mul(self.room_of(study).version_bytes);
+            |study: &Study| study.newest().step().saturating_mul(self.room_of(study).version_bytes);
         ledger.studies().iter().map(of_study).fold(0, u64::saturating_add)
     }
 

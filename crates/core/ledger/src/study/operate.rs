@@ -27,6 +27,23 @@ impl Study {
             .filter(|&model| !self.trains_on(model) && !self.versions.is_deleted(version.number))
     }
 
+    /// The version whose model this act would make the next one, unless the act is out of date or that version is deleted.
+    pub fn version_copied_by(&self, act: &Steering) -> Option<Version> {
+        let newest = self.newest();
+        let version = match act {
+            Steering::Restore(signed) if signed.body.version == newest.number + 1 => {
+                self.version(signed.body.from_version)?
+            }
+            Steering::AllowRetry(signed)
+                if signed.body.after_backup.and(self.opened_sums.restored_at()).is_some() =>
+            {
+                newest
+            }
+            _ => return None,
+        };
+        Some(version).filter(|it| !self.versions.is_deleted(it.number))
+    }
+
     pub(crate) fn steer(&mut self, act: Steering, by: &Name, shared: &mut Shared) -> Result<(), Rejection> {
         let root = &shared.authority.root;
         match act {
