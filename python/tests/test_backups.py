@@ -1,4 +1,4 @@
-"""Whatever happens to a run of `cluster backup`, its folder restores the earlier state or a whole newer one."""
+"""Whatever happens to a run of `cluster backup`, its folder restores its earlier state or a whole new one."""
 
 import contextlib
 import os
@@ -57,6 +57,33 @@ def test_a_backup_that_is_overtaken_leaves_the_later_one(mishaps):
         assert mishaps.operate("cluster backup backup")["newest"] == {"test": 2}
     assert restored_version(mishaps) == 2
     assert mishaps.processes["backup"].returncode == 0, mishaps.log("backup")
+
+
+def test_under_a_rule_a_backup_gets_all_that_it_lists_and_holds_nothing_once_it_has_ended(mishaps):
+    def kept() -> list[int]:
+        return [it["version"] for it in mishaps.operate("model list") if not it["deleted"]]
+
+    mishaps.begin()
+    mishaps.run("study sign-keep charter.json --last 2 --root root --out rule.json")
+    mishaps.operate("study keep rule.json")
+    mishaps.operate("cluster backup backup")
+    mishaps.advance(4)
+    assert kept() == [3, 4]
+    with stalled_backup(mishaps, at_version=3):
+        mishaps.advance(2)
+        assert mishaps.operate("cluster backup other")["versions"] == 2
+        assert kept() == [3, 4, 5, 6]
+    assert mishaps.processes["backup"].returncode == 0, mishaps.log("backup")
+    assert (restored_version(mishaps), kept()) == (4, [5, 6])
+
+    # This backup's ledger names versions that only the first one held.
+    shutil.rmtree(mishaps.folder / "backup")
+    (mishaps.folder / "other").rename(mishaps.folder / "backup")
+    mishaps.restore()
+    assert kept() == [5, 6]
+    mishaps.operate("study keep rule.json")
+    mishaps.write("audit.jsonl", mishaps.attempt("audit export --kit operator", check=True).stdout)
+    mishaps.run("audit verify audit.jsonl --kit operator")
 
 
 def test_no_backup_is_written_into_a_nodes_data_folder(mishaps):

@@ -173,5 +173,10 @@ def test_the_best_version_outlives_deletion_and_a_backup_and_a_study_can_go_on_a
     mishaps.operate("cluster backup backup")
     mishaps.restore()
     assert best() == (6, 6)
+    mishaps.waive()
+    terms = f"--from-version 8 --at-version {mishaps.status()['version']}"
+    mishaps.run(f"study sign-restore charter.json {terms} --root root --out back.json")
+    mishaps.operate("study restore back.json")
+    assert not mishaps.status()["finished"] and best() == (6, 6)
     mishaps.write("audit.jsonl", mishaps.attempt("audit export --kit operator", check=True).stdout)
     mishaps.attempt("audit verify audit.jsonl --kit operator", check=True)

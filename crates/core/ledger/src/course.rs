@@ -1,5 +1,6 @@
 //! What the operator has told a study to do: its settings, and whether it is paused or has finished.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -9,6 +10,7 @@ use wardround_protocol::numbering::{LAST_STEP_AFTER_A_RESTORE, step_of};
 use wardround_protocol::{Event, Settings, Target, Version};
 
 use crate::audit::Audit;
+use crate::format_8::Since9;
 use crate::import;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,6 +21,8 @@ pub(crate) struct Course {
     pause_at_version: Option<u64>,
     target_reached_by: Option<u64>,
     is_finished: bool,
+    /// Every version that has reached a target. The operator has had to resume the study after each.
+    at_target: Since9<BTreeSet<u64>>,
 }
 
 impl Course {
@@ -29,6 +33,7 @@ impl Course {
             pause_at_version: None,
             target_reached_by: None,
             is_finished: false,
+            at_target: Since9::default(),
         }
     }
 
@@ -39,6 +44,10 @@ impl Course {
             is_finished: old.finished,
             ..Self::new(old.settings.clone())
         }
+    }
+
+    pub fn begin_format_9(&mut self) {
+        self.at_target.extend(self.target_reached_by);
     }
 
     pub fn settings(&self) -> &Settings {
@@ -60,6 +69,16 @@ impl Course {
 
     pub fn target_reached_by(&self) -> Option<u64> {
         self.target_reached_by
+    }
+
+    /// The versions that have reached a target, even if the study has gone on since.
+    pub fn versions_at_target(&self) -> impl Iterator<Item = u64> {
+        self.at_target.iter().copied().chain(self.target_reached_by)
+    }
+
+    /// Whether new settings wait for the round under way to end.
+    pub fn has_amendment(&self) -> bool {
+        self.amendment.is_some()
     }
 
     /// Whether the operator has asked for a pause at this version, or before it.
@@ -86,10 +105,18 @@ impl Course {
     /// Takes new settings for the next round. They also start a finished study again.
     pub fn amend(&mut self, settings: Settings, by: &Name, audit: &mut Audit) {
         audit.record(Event::Amended { settings: settings.clone(), by: by.clone() });
-        if self.is_finished || settings.target != self.settings.target {
+        self.reopen();
+        if settings.target != self.settings.target {
             self.target_reached_by = None;
         }
-        (self.amendment, self.is_finished) = (Some(settings), false);
+        self.amendment = Some(settings);
+    }
+
+    /// Starts a finished study again.
+    pub fn reopen(&mut self) {
+        if std::mem::take(&mut self.is_finished) {
+            self.target_reached_by = None;
+        }
     }
 
     /// Call this only between rounds.
@@ -105,6 +132,9 @@ impl Course {
         // An amendment that has waited for this round takes effect now, so its target is the one to meet.
         if is_reached(&self.next_settings().target, metrics) {
             self.target_reached_by = Some(version);
+            if !audit.format.is_8() {
+                self.at_target.insert(version);
+            }
             audit.record(Event::TargetReached { version });
         }
     }

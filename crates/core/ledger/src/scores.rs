@@ -2,8 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 use wardround_model::Metrics;
-use wardround_protocol::{Best, Charter, Patience};
+use wardround_protocol::release::Format;
+use wardround_protocol::{Best, BestRule, Charter, Patience};
 
+use crate::format_8::Since9;
 use crate::import;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -14,6 +16,8 @@ pub(crate) struct Scores {
     patience: Patience,
     /// The last version that a scoring round has evaluated.
     scored: Option<u64>,
+    /// Every figure with its version, so that the best of those that are kept can be found when a study goes back.
+    figures: Since9<Vec<(u64, f64)>>,
 }
 
 impl Scores {
@@ -58,20 +62,48 @@ impl Scores {
     }
 
     /// The study goes back to this version. The later ones were given up for a reason, so none of them stays the best.
-    pub fn go_back_to(&mut self, version: u64, is_deleted: impl Fn(u64) -> bool) {
-        let mut bests = std::mem::take(self).bests;
-        bests.retain(|&(best, _)| best <= version && !is_deleted(best));
-        self.bests = bests;
+    pub fn go_back_to(
+        &mut self,
+        version: u64,
+        is_deleted: impl Fn(u64) -> bool,
+        charter: &Charter,
+        format: Format,
+    ) {
+        let Self { mut bests, mut figures, .. } = std::mem::take(self);
+        bests.retain(|&(it, _)| it <= version);
+        let is_best_lost = bests.last().is_some_and(|&(best, _)| is_deleted(best));
+        bests.retain(|&(it, _)| !is_deleted(it));
+        figures.retain(|&(it, _)| it <= version && !is_deleted(it));
+        (self.bests, self.figures) = (bests, figures);
+        if let Some(rule) = charter.best.as_ref().filter(|_| is_best_lost && !format.is_8()) {
+            self.rank_again(rule);
+        }
     }
 
-    /// Returns the version's figure, if it has one. Of two equal versions, the earlier stays the best.
+    /// Finds the best among the versions that are kept. Format 8 remembered only the former bests, and those alone could make
+    /// the untrained model the best. So they count only beside later figures.
+    fn rank_again(&mut self, rule: &BestRule) {
+        let mut all = [std::mem::take(&mut self.bests), self.figures.to_vec()].concat();
+        all.sort_by_key(|&(version, _)| version);
+        if !self.figures.is_empty() {
+            all.into_iter().for_each(|(version, figure)| self.compare(version, figure, rule));
+        }
+    }
+
+    /// Returns the version's figure, if it has one.
     fn rank(&mut self, version: u64, metrics: Option<Metrics>, charter: &Charter) -> Option<f64> {
         self.latest = metrics;
         let rule = charter.best.as_ref()?;
         let figure = rule.figure(self.latest.as_ref()?)?;
+        self.figures.push((version, figure));
+        self.compare(version, figure, rule);
+        Some(figure)
+    }
+
+    /// Of two equal versions, the earlier stays the best.
+    fn compare(&mut self, version: u64, figure: f64, rule: &BestRule) {
         if self.bests.last().is_none_or(|&(_, best)| rule.gain(figure, best) > 0.0) {
             self.bests.push((version, figure));
         }
-        Some(figure)
     }
 }

@@ -295,9 +295,9 @@ impl Node {
         codec::decode(&reply.whole().await?).map_err(|error| self.unavailable(error))
     }
 
-    /// It is patient.
-    pub async fn backup(&self) -> Result<Download, Error> {
-        let request = self.ordering(route::BACKUP, rand::random(), Act::of(&Operation::NoteBackup)).await?;
+    /// It is patient. The `id` must be new, and names the backup in [`Operation::ProlongBackup`] and [`Operation::EndBackup`].
+    pub async fn backup(&self, id: u64) -> Result<Download, Error> {
+        let request = self.ordering(route::BACKUP, id, Act::of(&Operation::NoteBackup)).await?;
         self.start_patiently(request, self.time_to_act()).await
     }
 

@@ -13,5 +13,6 @@ pub mod report;
 pub mod reserve;
 pub mod rotation;
 pub mod seed;
+pub mod silent_backups;
 pub mod space;
 pub mod tidy;

@@ -6,7 +6,8 @@
 //!
 //! [`Format::is_8`]: wardround_protocol::release::Format::is_8
 
+mod deletion;
 mod since_9;
 
-#[allow(unused_imports)]
+pub(crate) use self::deletion::LastBackup;
 pub(crate) use self::since_9::{Since9, SnapshotLayout};

@@ -11,7 +11,6 @@ use wardround_protocol::release::Format;
 /// Old entries may write to it, but nothing that they do may depend on it, since it takes no bytes in their snapshots.
 /// The upgrade empties it, and `begin_format_9` then gives it its value.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-#[allow(dead_code)]
 pub(crate) struct Since9<T>(pub T);
 
 /// While this lives, [`Since9`] fields follow the format of the ledger that this thread is reading or writing. Serde has

@@ -35,6 +35,11 @@ impl Backup {
         self.ledger.studies()
     }
 
+    /// The versions of this study that the backup does without, because only other backups hold them. Its restore deletes them.
+    pub fn given_up(&self, study: &Study) -> BTreeSet<u64> {
+        if self.ledger.rules().is_8() { BTreeSet::new() } else { study.versions_given_up() }
+    }
+
     pub fn rotation(&self) -> Option<&Signed<Rotation>> {
         self.ledger.rotation()
     }

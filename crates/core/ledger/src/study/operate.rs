@@ -2,6 +2,7 @@
 
 use wardround_identity::{Digest, Name, Signed};
 use wardround_protocol::numbering::LAST_STEP_AFTER_A_RESTORE;
+use wardround_protocol::release::Format;
 use wardround_protocol::{AbortReason, Event, Restoration, RetryWaiver, Settings, Steering, Version};
 
 use super::Study;
@@ -64,7 +65,7 @@ impl Study {
                 if !rule.verify(root).is_ok_and(|rule| rule.study == self.digest) {
                     return Err(Rejection::ForeignRetention);
                 }
-                self.versions.retain(rule, by, self.is_finished(), &self.notable_versions(), shared.audit)?;
+                self.versions.retain(rule, by, &self.needs(), shared.audit)?;
             }
             Steering::Amend(settings) => self.amend(settings, by, shared.audit)?,
             Steering::Restore(restoration) => self.restore(restoration, by, shared)?,
@@ -100,7 +101,9 @@ impl Study {
         // Each order ends one wait. An operator who only ends a pause must not accept a spoiled version unawares.
         let has_accepted = !self.paused() && self.versions.accept_spoiled();
         let was_at_target = self.course.go_past_target();
-        if has_accepted || self.course.end_pause() || was_at_target {
+        // Nor does going past the target end a pause that was ordered for a later version.
+        let keeps_pause = was_at_target && !self.course.pauses_at(self.newest()) && !audit.format.is_8();
+        if has_accepted || keeps_pause || self.course.end_pause() || was_at_target {
             audit.record(Event::Resumed { by: by.clone() });
         }
     }
@@ -126,7 +129,7 @@ impl Study {
             return Err(Rejection::Finished);
         }
         settings.check_amendment(self.settings(), &self.charter.body).map_err(Rejection::InvalidStudy)?;
-        if self.is_finished() {
+        if self.is_finished() || (self.has_patience_run_out() && !audit.format.is_8()) {
             self.scores.renew_patience();
         }
         self.course.amend(settings, by, audit);
@@ -152,6 +155,9 @@ impl Study {
             return Err(Rejection::WaiverForAnotherRestore);
         }
         let ends_a_restore = waiver.after_backup.and(self.opened_sums.restored_at()).is_some();
+        if self.versions.is_erased() && !audit.format.is_8() {
+            return Err(Rejection::Deleted(self.newest().number));
+        }
         if ends_a_restore && self.newest().step() >= LAST_STEP_AFTER_A_RESTORE {
             return Err(Rejection::BeyondLimits(format!(
                 "a restored study ends at step {LAST_STEP_AFTER_A_RESTORE}, and this one has got that far; stop it, and \
@@ -202,21 +208,30 @@ impl Study {
             return Err(Rejection::Finished);
         }
         self.abort(self.rounds.last(), AbortReason::Operator, shared);
+        // Going back renews the patience, so it also starts a study again that has ended for lack of that.
+        if self.has_patience_run_out() && !self.versions.is_erased() && !shared.audit.format.is_8() {
+            self.course.reopen();
+        }
         if self.is_finished() {
             return Err(Rejection::Finished);
         }
         let (hash, signature) = (earlier.hash, signed.signature);
         shared.audit.record(Event::Restored { version, from_version, hash, signature, by: by.clone() });
-        self.go_on_from(earlier);
+        self.go_on_from(earlier, shared.audit.format);
         self.between_rounds(shared.audit);
         Ok(())
     }
 
     /// The optimizer starts from rest, and the units are learned anew.
-    fn go_on_from(&mut self, earlier: Version) {
+    fn go_on_from(&mut self, earlier: Version, format: Format) {
         let index = self.versions.index_of(earlier.number).expect("the caller has looked the version up");
         self.calibration.go_on_with(self.opened_sums.note_restored(index));
-        self.scores.go_back_to(earlier.number, |version| self.versions.is_deleted(version));
+        self.scores.go_back_to(
+            earlier.number,
+            |version| self.versions.is_deleted(version),
+            &self.charter.body,
+            format,
+        );
         self.versions.go_back_to(earlier);
         self.rounds.forget_attempts();
     }

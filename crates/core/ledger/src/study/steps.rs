@@ -63,6 +63,9 @@ impl Study {
                 .into_iter()
                 .for_each(|round| round.seal(&rule, shared.authority, shared.audit));
         }
+        if !shared.audit.format.is_8() {
+            self.versions.delete_due(&self.needs(), shared.audit);
+        }
         self.rounds.note_entry(self.wants_round(), shared.audit.at);
     }
 
@@ -326,7 +329,10 @@ impl Study {
         self.calibration.note_saved(&new);
         self.calibration.go_on_with(self.opened_sums.note_saved(new.forecast));
         self.note_figures(parent.number, new.metrics, audit);
-        self.versions.delete_old(&self.notable_versions(), audit);
+        if !audit.format.is_8() {
+            self.versions.end_recall();
+        }
+        self.versions.delete_old(&self.needs(), audit);
         self.between_rounds(audit);
         self.after_round(shared)
     }

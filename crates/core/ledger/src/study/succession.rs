@@ -37,11 +37,26 @@ impl Study {
     }
 
     /// Gives each of the study's [`Since9`](crate::format_8::Since9) fields its value, from what format 8 has kept.
-    pub(crate) fn begin_format_9(&mut self, _shared: &mut Shared) {}
+    pub(crate) fn begin_format_9(&mut self, shared: &mut Shared) {
+        self.course.begin_format_9();
+        let is_restored = self.opened_sums.restored_at().is_some();
+        self.versions.begin_format_9(self.is_finished(), is_restored, shared.audit.at);
+        if self.has_patience_run_out() && self.course.has_amendment() {
+            self.scores.renew_patience();
+        }
+    }
 
     /// A backup begins, and the versions that it will fetch must not be deleted meanwhile.
-    pub(crate) fn note_backup(&mut self, at: Time) {
-        self.versions.note_backup(at, &self.notable_versions());
+    pub(crate) fn begin_backup(&mut self, id: u64, audit: &Audit) {
+        self.versions.begin_backup(id, &self.needs(), audit);
+    }
+
+    pub(crate) fn prolong_backup(&mut self, id: u64, at: Time) {
+        self.versions.prolong_backup(id, at);
+    }
+
+    pub(crate) fn end_backup(&mut self, id: u64) {
+        self.versions.end_backup(id);
     }
 
     /// Drops what no backup holds, and returns the number of the round that was under way. That round and the open
@@ -57,6 +72,9 @@ impl Study {
     /// Sums may have been opened on the newest model after the backup, and the retry rule cannot know which. So no
     /// round starts until the root has signed a waiver.
     pub(crate) fn resume_from_backup(&mut self, open_round: Option<u64>, audit: &mut Audit) {
+        if !audit.format.is_8() {
+            self.versions.resume_from_backup(&self.needs(), audit);
+        }
         if let Some(round) = open_round {
             self.rounds.abort_stripped(round, audit);
             self.between_rounds(audit);

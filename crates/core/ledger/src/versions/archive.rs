@@ -109,6 +109,11 @@ impl Versions {
         self.optimizer_state.into_iter().chain(self.archived.recalled)
     }
 
+    /// A restore is signed for one number, so no earlier recall is of use once a round has taken that number.
+    pub(crate) fn end_recall(&mut self) {
+        self.archived.end_recall();
+    }
+
     /// Has the nodes keep an archived version again.
     pub(crate) fn recall(&mut self, version: u64) {
         self.archived.recalled = self.numbered(version).map(|version| version.hash);

@@ -1,23 +1,31 @@
 //! Deletes the versions that the root's rule does not keep.
 //!
+//! Without a rule, every version stays. With one, a version stays for as long as any of these reasons names it:
+//!
+//! | Reason | Its end |
+//! |---|---|
+//! | It is among the rule's last versions | Later versions |
+//! | The rule names it, or it is one in the rule's `every` | A later rule |
+//! | It is in the archive | None |
+//! | The study [needs](Needs) it | The study says so, or the root gives up even the last version |
+//! | A running backup lists it | The backup's end, or its silence |
+//!
 //! A deleted version keeps its number, its hash and its record of opened sums, so the retry rule forgets nothing. It only
 //! leaves the files that the replicas must keep. They remove a file once no version of any study names it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
-use std::ops::Range;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Name, Signed, Time};
+use wardround_protocol::release::Format;
 use wardround_protocol::{Event, Retention, Version};
 
 use super::Versions;
+use super::backups::Backups;
 use crate::Rejection;
 use crate::audit::Audit;
-
-/// How long a backup may take to fetch its versions.
-const BACKUP_TIME: Duration = Duration::from_secs(24 * 3600);
+use crate::format_8::{LastBackup, Since9};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Deletions {
@@ -26,10 +34,19 @@ pub(super) struct Deletions {
     deleted: BTreeMap<u64, u64>,
     /// The rule has been applied to the earlier versions, so a save looks only at the rest, and at `spared`.
     judged_before: u64,
-    /// The versions that the rule would have deleted, but which were still needed.
+    /// The versions that the rule would have deleted, but which the study needed or a backup listed.
     spared: BTreeSet<u64>,
-    /// When the last backup began, and the recent versions that it may still be fetching.
-    backup: Option<(Time, Range<u64>)>,
+    backup_of_format_8: LastBackup,
+    backups: Since9<Backups>,
+    /// The cluster was restored, and the root may have ended the rule after the backup. So it waits to be given again.
+    is_suspended: Since9<bool>,
+}
+
+/// What the rest of a study has to say about its old versions.
+pub(crate) struct Needs {
+    /// Those that are the study's result, or that it may have to go back to.
+    pub versions: Vec<u64>,
+    pub is_finished: bool,
 }
 
 impl Versions {
@@ -52,25 +69,34 @@ impl Versions {
         self.standing_rule().map_or(left, kept).min(left)
     }
 
-    /// Takes a rule that the root has signed for this study. It spares the `notable` versions, unless it deletes the last
-    /// version too.
+    /// Whether the study has a rule that deletes nothing until it is given again, because the cluster was restored.
+    pub fn is_rule_suspended(&self) -> bool {
+        *self.deletions.is_suspended
+    }
+
+    /// Whether the next entry would end a backup.
+    pub fn has_silent_backup(&self, now: Time) -> bool {
+        self.deletions.backups.is_any_silent(now)
+    }
+
+    /// Takes a rule that the root has signed for this study.
     pub(crate) fn retain(
         &mut self,
         signed: Signed<Retention>,
         by: &Name,
-        is_finished: bool,
-        notable: &[u64],
+        needs: &Needs,
         audit: &mut Audit,
     ) -> Result<(), Rejection> {
         let rule = signed.body.clone();
         rule.check().map_err(Rejection::BeyondLimits)?;
         match &self.deletions.rule {
+            Some(present) if *present == rule && self.is_rule_suspended() => {}
             Some(present) if *present == rule => return Ok(()),
             Some(present) if present.signed_at >= rule.signed_at => return Err(Rejection::OlderRetention),
             _ => {}
         }
         if let Some(version) = rule.finished_at {
-            if !is_finished || version != self.newest().number {
+            if !needs.is_finished || version != self.newest().number {
                 return Err(Rejection::NotFinishedAt(version));
             }
             // A mistyped number would cost the version that was meant.
@@ -80,31 +106,83 @@ impl Versions {
         }
         audit.record(Event::DeletionAllowed { rule: signed, by: by.clone() });
         (self.deletions.rule, self.deletions.judged_before) = (Some(rule.clone()), 0);
+        *self.deletions.is_suspended = false;
         self.deletions.spared.clear();
-        self.delete_by(&rule, notable, audit);
-        if self.is_erased() {
-            self.drop_working_files();
-        }
+        self.delete_by(&rule, needs, audit);
         Ok(())
     }
 
-    /// Applies the standing rule. A version that is no longer `notable` is deleted now.
-    pub(crate) fn delete_old(&mut self, notable: &[u64], audit: &mut Audit) {
+    /// Applies the standing rule after a save.
+    pub(crate) fn delete_old(&mut self, needs: &Needs, audit: &mut Audit) {
         if let Some(rule) = self.standing_rule().cloned() {
-            self.delete_by(&rule, notable, audit);
+            self.delete_by(&rule, needs, audit);
         }
     }
 
-    /// The backup's snapshot is taken a moment after this entry, so it may have one more version.
-    pub(crate) fn note_backup(&mut self, at: Time, notable: &[u64]) {
-        let first = self.first_of_the_last(self.standing_rule().map_or(1, |rule| rule.last));
-        // A better version may come before the backup has fetched the one that its snapshot calls the best.
-        let first = notable.iter().copied().fold(first, u64::min);
-        self.deletions.backup = Some((at, first..self.newest().number + 2));
+    /// Deletes the versions whose last reason has ended. Any entry may have ended one.
+    pub(crate) fn delete_due(&mut self, needs: &Needs, audit: &mut Audit) {
+        self.deletions.backups.end_silent(audit.at);
+        let mut due = self.given_up(needs, audit.format);
+        due.retain(|&version| !self.deletions.backups.list(version));
+        self.delete(due, audit);
     }
 
+    /// The versions that are kept only because a backup lists them.
+    pub(crate) fn given_up(&self, needs: &Needs, format: Format) -> BTreeSet<u64> {
+        let Some(rule) = self.rule_in_force(needs) else { return BTreeSet::new() };
+        let is_needed = |version| rule.last > 0 && needs.versions.contains(&version);
+        let has_reason = |it| is_needed(it) || rule.keeps_for_good(it, format) || self.is_in_archive(it);
+        self.deletions.spared.iter().copied().filter(|&version| !has_reason(version)).collect()
+    }
+
+    /// The backup's snapshot is taken a moment after this entry, so it may have one more version.
+    pub(crate) fn begin_backup(&mut self, id: u64, needs: &Needs, audit: &Audit) {
+        let newest = self.newest().number;
+        if audit.format.is_8() {
+            let first = self.first_of_the_last(self.standing_rule().map_or(1, |rule| rule.last));
+            self.deletions.backup_of_format_8.note(audit.at, first, &needs.versions, newest);
+        } else {
+            let given_up = self.given_up(needs, audit.format);
+            self.deletions.backups.begin(id, audit.at, newest + 2, given_up);
+        }
+    }
+
+    pub(crate) fn prolong_backup(&mut self, id: u64, at: Time) {
+        self.deletions.backups.prolong(id, at);
+    }
+
+    pub(crate) fn end_backup(&mut self, id: u64) {
+        self.deletions.backups.end(id);
+    }
+
+    /// Goes on in a cluster that was restored from a backup, which lacks the versions that were [given up](Self::given_up).
+    pub(crate) fn resume_from_backup(&mut self, needs: &Needs, audit: &mut Audit) {
+        *self.deletions.backups = Backups::default();
+        self.delete_due(needs, audit);
+        self.suspend_rule();
+    }
+
+    /// `is_restored` says that the study has not gone on since its cluster was restored.
+    pub(crate) fn begin_format_9(&mut self, is_finished: bool, is_restored: bool, at: Time) {
+        if let Some(before) = self.deletions.backup_of_format_8.take() {
+            self.deletions.backups.begin(0, at, before, BTreeSet::new());
+        }
+        if is_restored {
+            self.suspend_rule();
+        }
+        // A waiver could give a deleted last version a new number, under which it counted as kept.
+        let (newest, copy) = (self.newest().number, self.returns().last().copied());
+        let is_renumbered = copy.is_some_and(|it| it.version == newest && self.is_deleted(it.from_version));
+        let deletes_all =
+            |rule: &Retention| rule.last == 0 && rule.finished_at == copy.map(|it| it.from_version);
+        if is_finished && is_renumbered && !self.is_erased() && self.deletions.rule.iter().any(deletes_all) {
+            add_to_ranges(&mut self.deletions.deleted, newest);
+        }
+    }
+
+    /// When the rule was signed, unless it is suspended.
     pub(super) fn rule_signed_at(&self) -> Option<Time> {
-        self.deletions.rule.as_ref().map(|rule| rule.signed_at)
+        self.deletions.rule.as_ref().filter(|_| !self.is_rule_suspended()).map(|rule| rule.signed_at)
     }
 
     /// No save deletes an earlier version than this one, unless it is [spared](Self::spared) now.
@@ -116,8 +194,18 @@ impl Versions {
         self.deletions.spared.iter().filter_map(|&number| self.numbered(number))
     }
 
+    fn suspend_rule(&mut self) {
+        *self.deletions.is_suspended |= self.standing_rule().is_some();
+    }
+
     fn standing_rule(&self) -> Option<&Retention> {
-        self.deletions.rule.as_ref().filter(|rule| rule.finished_at.is_none())
+        self.deletions.rule.as_ref().filter(|rule| rule.finished_at.is_none() && !self.is_rule_suspended())
+    }
+
+    /// The permission to delete a finished study's versions is void if the study goes on.
+    fn rule_in_force(&self, needs: &Needs) -> Option<&Retention> {
+        let fits = |rule: &&Retention| needs.is_finished && rule.finished_at == Some(self.newest().number);
+        self.standing_rule().or(self.deletions.rule.as_ref().filter(fits))
     }
 
     /// The number with which the last `count` versions begin.
@@ -126,32 +214,39 @@ impl Versions {
         self.list.get(index).map_or(self.newest().number + 1, |version| version.number)
     }
 
-    fn is_spared(&self, version: u64, rule: &Retention, notable: &[u64], now: Time) -> bool {
-        let is_in_backup = (self.deletions.backup.iter())
-            .any(|(began, versions)| now.since(*began) < BACKUP_TIME && versions.contains(&version));
-        // No save follows a finished study's deletion, so what that spared for a backup would stay for good.
-        (is_in_backup && rule.finished_at.is_none()) || (rule.last > 0 && notable.contains(&version))
-    }
-
-    fn delete_by(&mut self, rule: &Retention, notable: &[u64], audit: &mut Audit) {
+    /// Judges the versions that are no longer among the rule's last.
+    fn delete_by(&mut self, rule: &Retention, needs: &Needs, audit: &mut Audit) {
         let before = self.first_of_the_last(rule.last);
         let from = mem::replace(&mut self.deletions.judged_before, before);
-        let mut due = mem::take(&mut self.deletions.spared);
-        due.extend(
+        let mut old = mem::take(&mut self.deletions.spared);
+        old.extend(
             self.since(from).iter().map(|version| version.number).take_while(|&number| number < before),
         );
-        due.retain(|&it| !(rule.keeps_for_good(it) || self.is_deleted(it) || self.is_in_archive(it)));
-        let mut deleted_now = BTreeMap::new();
-        for version in due {
-            if self.is_spared(version, rule, notable, audit.at) {
-                self.deletions.spared.insert(version);
-            } else {
-                add_to_ranges(&mut deleted_now, version);
-                add_to_ranges(&mut self.deletions.deleted, version);
-            }
+        old.retain(|&it| {
+            !(rule.keeps_for_good(it, audit.format) || self.is_deleted(it) || self.is_in_archive(it))
+        });
+        self.deletions.spared = old;
+        if audit.format.is_8() {
+            let mut due = self.given_up(needs, audit.format);
+            due.retain(|&version| !self.deletions.backup_of_format_8.holds(version, rule, audit.at));
+            self.delete(due, audit);
+        } else {
+            self.delete_due(needs, audit);
         }
-        for (from, before) in deleted_now {
+    }
+
+    fn delete(&mut self, versions: BTreeSet<u64>, audit: &mut Audit) {
+        let mut ranges = BTreeMap::new();
+        for version in versions {
+            self.deletions.spared.remove(&version);
+            add_to_ranges(&mut ranges, version);
+            add_to_ranges(&mut self.deletions.deleted, version);
+        }
+        for (from, before) in ranges {
             audit.record(Event::Deleted { from, before });
+        }
+        if self.is_erased() {
+            self.drop_working_files();
         }
     }
 }

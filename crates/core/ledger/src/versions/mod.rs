@@ -1,6 +1,7 @@
 //! A study's saved versions, and where the bytes of each are kept.
 
 mod archive;
+mod backups;
 mod deletion;
 mod lineage;
 mod watch;
@@ -13,6 +14,7 @@ use wardround_protocol::{Return, Spoiled, Version};
 
 use self::archive::Archived;
 use self::deletion::Deletions;
+pub(crate) use self::deletion::Needs;
 use self::lineage::Lineage;
 pub(crate) use self::watch::Watch;
 use crate::import;

@@ -1,10 +1,13 @@
 //! The best version, patience, and the round that scores the last version.
 
 use wardround_fixtures::CurrentStudy;
-use wardround_ledger::{Decision, Outcome, Rejection, Study};
+use wardround_ledger::{Command, Decision, Outcome, Rejection, Study};
 use wardround_model::{Metrics, Provenance};
-use wardround_protocol::{AbortReason, BestRule, Event, Mode, RetryWait, Settings, Stage, Steering, Target};
+use wardround_protocol::{
+    AbortReason, BestRule, Charter, Event, Mode, Operation, RetryWait, Settings, Stage, Steering, Target,
+};
 
+use crate::deletion::{begin_backup, kept, retain};
 use crate::retries::{restore, wait};
 use crate::rig::*;
 
@@ -76,6 +79,70 @@ fn going_back_gives_up_the_later_best_and_renews_the_patience() {
 }
 
 #[test]
+fn going_back_over_the_best_makes_the_best_of_the_kept_versions_the_best() {
+    let mut rig = under_rule(Rig::signed, None, 100);
+    retain(&mut rig, |it| (it.last, it.every) = (4, Some(4)));
+    [2.0, 1.0, 0.3, 0.35, 0.33, 0.36, 0.34, 0.31, 0.6, 0.29]
+        .into_iter()
+        .for_each(|it| save(&mut rig, Some(loss(it))));
+    assert_eq!((best(&rig), kept(&rig)), (9, vec![0, 4, 7, 8, 9, 10]));
+    restore(&mut rig, 8);
+    assert_eq!(best(&rig), 7);
+}
+
+#[test]
+fn no_version_is_the_best_if_format_8_has_not_kept_the_figures_that_would_tell() {
+    let mut rig = under_rule(Rig::signed_in_format_8, None, 100);
+    retain(&mut rig, |it| it.every = Some(4));
+    [2.0, 0.3, 0.4, 0.4, 0.4, 0.2].into_iter().for_each(|it| save(&mut rig, Some(loss(it))));
+    rig.apply(Command::Upgrade);
+    restore(&mut rig, 4);
+    assert_eq!(study(&rig).best(), None);
+}
+
+#[test]
+fn backups_hold_no_versions_after_the_best_once_they_have_ended() {
+    let mut rig = under_rule(Rig::signed, None, 100);
+    retain(&mut rig, |_| {});
+    for version in 0..6 {
+        let backup = begin_backup(&mut rig);
+        save(&mut rig, Some(loss(version.into())));
+        rig.operate(Operation::EndBackup(backup));
+    }
+    assert_eq!(kept(&rig), [0, 5, 6]);
+}
+
+#[test]
+fn an_amendment_renews_the_patience_before_and_during_the_scoring_round() {
+    for (is_format_8, has_begun) in [(false, false), (false, true), (true, true)] {
+        let start = if is_format_8 { Rig::signed_in_format_8 } else { Rig::signed };
+        let mut rig = under_rule(start, Some(2), 100);
+        (0..3).for_each(|_| save(&mut rig, Some(loss(1.0))));
+        if has_begun {
+            rig.play_until(Stage::Keys);
+        }
+        amend(&mut rig, |settings| settings.rounds = 99);
+        rig.apply(Command::Upgrade);
+        if has_begun {
+            score(&mut rig, 1.0);
+        }
+        assert!(!study(&rig).is_finished() && !study(&rig).is_scoring());
+        (0..3).for_each(|_| save(&mut rig, Some(loss(1.0))));
+        assert!(rig.events.contains(&Event::PatienceRanOut { version: 6 }));
+    }
+}
+
+#[test]
+fn going_back_starts_a_study_again_that_its_patience_has_ended() {
+    let mut rig = with_patience(100);
+    (0..3).for_each(|_| save(&mut rig, Some(loss(1.0))));
+    score(&mut rig, 1.0);
+    assert!(study(&rig).is_finished());
+    restore(&mut rig, 1);
+    assert!(!study(&rig).is_finished() && !study(&rig).has_patience_run_out());
+}
+
+#[test]
 fn a_target_that_the_last_round_reaches_does_not_hold_up_the_scoring() {
     let mut rig = with_patience(1);
     amend(&mut rig, |settings| settings.target = Target { loss_millionths: Some(1), ..Target::default() });
@@ -86,10 +153,15 @@ fn a_target_that_the_last_round_reaches_does_not_hold_up_the_scoring() {
 }
 
 fn with_patience(rounds: u64) -> Rig {
-    let rule =
-        BestRule { metric: "loss".into(), site: None, mode: Mode::Min, patience: Some(2), min_delta: 0.1 };
-    let mut rig =
-        Rig::signed(INVITED, QUORUM, |charter| (charter.best, charter.scores_last) = (Some(rule), true));
+    under_rule(Rig::signed, Some(2), rounds)
+}
+
+type Edit = Box<dyn FnOnce(&mut Charter)>;
+
+fn under_rule(start: fn(usize, usize, Edit) -> Rig, patience: Option<u32>, rounds: u64) -> Rig {
+    let min_delta = if patience.is_some() { 0.1 } else { 0.0 };
+    let rule = BestRule { metric: "loss".into(), site: None, mode: Mode::Min, patience, min_delta };
+    let mut rig = start(INVITED, QUORUM, Box::new(|it| (it.best, it.scores_last) = (Some(rule), true)));
     amend(&mut rig, |settings| settings.rounds = rounds);
     rig
 }

@@ -2,9 +2,10 @@
 
 use wardround_fixtures::CurrentStudy;
 use wardround_identity::{Digest, Time};
-use wardround_ledger::{Command, Outcome, Rejection};
-use wardround_protocol::{Event, Operation, Retention, Settings, Stage, Steering};
+use wardround_ledger::{Backup, Command, Outcome, Rejection};
+use wardround_protocol::{BACKUP_LEASE, Event, Operation, Retention, RetryWaiver, Settings, Stage, Steering};
 
+use crate::restores::{restore, waive};
 use crate::rig::*;
 
 #[test]
@@ -46,15 +47,110 @@ fn the_file_of_a_deleted_version_stays_while_a_kept_one_is_the_same_model() {
 }
 
 #[test]
-fn the_versions_of_a_backup_are_spared_until_the_next_one() {
+fn each_backup_holds_the_versions_that_it_lists_until_it_ends() {
     let mut rig = at_version(3);
     retain(&mut rig, |_| {});
-    rig.operate(Operation::NoteBackup);
+    let first = begin_backup(&mut rig);
     save(&mut rig, 5);
     assert_eq!(kept(&rig), [2, 3, 4, 7, 8]);
-    rig.operate(Operation::NoteBackup);
-    save(&mut rig, 1);
-    assert_eq!(kept(&rig), [7, 8, 9]);
+    let second = begin_backup(&mut rig);
+    assert_eq!(Backup::of(&rig.ledger).given_up(rig.ledger.study().unwrap()), [2, 3, 4].into());
+    save(&mut rig, 4);
+    assert_eq!(kept(&rig), [2, 3, 4, 7, 8, 9, 11, 12]);
+    rig.operate(Operation::EndBackup(first));
+    assert_eq!(kept(&rig), [7, 8, 9, 11, 12]);
+    rig.operate(Operation::EndBackup(second));
+    assert_eq!(kept(&rig), [11, 12]);
+}
+
+#[test]
+fn a_backup_that_falls_silent_ends_although_nothing_more_is_saved() {
+    let mut rig = at_version(3);
+    let backup = begin_backup(&mut rig);
+    rig.steer(Steering::Stop);
+    retain(&mut rig, |it| (it.finished_at, it.last) = (Some(3), 0));
+    for (command, left) in [(Some(Operation::ProlongBackup(backup)), 4), (None, 4), (None, 0)] {
+        rig.now = rig.now + BACKUP_LEASE * 2 / 3;
+        assert_eq!(rig.ledger.study().unwrap().versions().has_silent_backup(rig.now), left == 0);
+        match command {
+            Some(operation) => rig.operate(operation),
+            None => rig.apply(Command::Checkpoint),
+        };
+        assert_eq!(kept(&rig).len(), left);
+    }
+}
+
+#[test]
+fn the_deletion_that_a_backup_has_held_up_is_void_if_the_study_goes_on() {
+    let mut rig = at_version(2);
+    let backup = begin_backup(&mut rig);
+    rig.steer(Steering::Stop);
+    retain(&mut rig, |it| (it.finished_at, it.last) = (Some(2), 0));
+    assert_eq!(amend(&mut rig, 50), Outcome::Done);
+    rig.operate(Operation::EndBackup(backup));
+    assert_eq!(kept(&rig), [0, 1, 2]);
+}
+
+#[test]
+fn a_restored_cluster_deletes_only_what_its_backup_lacks_until_it_is_given_the_rule_again() {
+    let mut rig = at_version(3);
+    begin_backup(&mut rig);
+    retain(&mut rig, |_| {});
+    let backup = Backup::of(&rig.ledger);
+    restore(&mut rig, &backup);
+    assert_eq!(kept(&rig), [2, 3]);
+    waive(&mut rig);
+    save(&mut rig, 3);
+    assert_eq!(kept_steps(&rig), [2, 3, 3, 4, 5, 6]);
+    assert_eq!(retain(&mut rig, |_| {}), Outcome::Done);
+    assert_eq!(kept_steps(&rig), [5, 6]);
+}
+
+#[test]
+fn a_version_that_the_rule_names_is_kept_under_the_number_that_a_restore_gives_it() {
+    let mut rig = at_version(1);
+    let backup = Backup::of(&rig.ledger);
+    restore(&mut rig, &backup);
+    waive(&mut rig);
+    let named = [2, rig.version() + 3];
+    restore(&mut rig, &backup);
+    waive(&mut rig);
+    retain(&mut rig, |it| it.versions = named.into());
+    save(&mut rig, 6);
+    assert_eq!(kept_steps(&rig), [2, 4, 6, 7]);
+}
+
+#[test]
+fn no_waiver_gives_a_deleted_study_a_version() {
+    for is_format_8 in [false, true] {
+        let mut rig = if is_format_8 { Rig::signed_in_format_8(INVITED, QUORUM, |_| {}) } else { Rig::new() };
+        rig.steer(Steering::Stop);
+        retain(&mut rig, |it| (it.finished_at, it.last) = (Some(0), 0));
+        let backup = Backup::of(&rig.ledger);
+        restore(&mut rig, &backup);
+        let waiver = RetryWaiver { after_backup: Some(rig.now), ..rig.waiver(&[]).body };
+        let outcome = rig.steer(Steering::AllowRetry(root().sign(waiver)));
+        assert_eq!(
+            outcome,
+            if is_format_8 { Outcome::Done } else { Outcome::Rejected(Rejection::Deleted(0)) }
+        );
+        rig.apply(Command::Upgrade);
+        assert_eq!(kept(&rig), [0; 0]);
+    }
+}
+
+#[test]
+fn the_upgrade_frees_what_the_last_backup_of_format_8_has_held() {
+    let mut rig = Rig::signed_in_format_8(INVITED, QUORUM, |_| {});
+    amend(&mut rig, 100);
+    retain(&mut rig, |_| {});
+    begin_backup(&mut rig);
+    save(&mut rig, 4);
+    rig.apply(Command::Upgrade);
+    assert_eq!(kept(&rig), [0, 1, 3, 4]);
+    rig.now = rig.now + BACKUP_LEASE;
+    rig.apply(Command::Checkpoint);
+    assert_eq!(kept(&rig), [3, 4]);
 }
 
 #[test]
@@ -97,6 +193,18 @@ pub fn kept(rig: &Rig) -> Vec<u64> {
     let hashes = kept.iter().rev().map(|it| it.hash);
     assert!(versions.files().eq(versions.optimizer_state().into_iter().chain(hashes)));
     kept.iter().map(|it| it.number).collect()
+}
+
+/// Returns the backup's id.
+pub fn begin_backup(rig: &mut Rig) -> u64 {
+    let id = rig.entries.len() as u64;
+    assert_eq!(rig.operate(Operation::NoteBackup), Outcome::Done);
+    id
+}
+
+fn kept_steps(rig: &Rig) -> Vec<u64> {
+    let versions = rig.ledger.study().unwrap().versions();
+    versions.iter().filter(|it| !versions.is_deleted(it.number)).map(|it| it.step()).collect()
 }
 
 fn rule(rig: &Rig) -> Retention {

@@ -9,15 +9,16 @@ use wardround_identity::{Digest, Time};
 use wardround_ledger::{Command, Decision, FileWatch, Ledger, Outcome};
 use wardround_protocol::{Operation, Stage, Steering};
 
-use crate::deletion::{at_version, retain};
+use crate::deletion::{at_version, begin_backup, retain};
 use crate::rig::*;
 
 #[test]
 fn a_watch_misses_no_change_whatever_is_saved_deleted_archived_or_restored() {
     for seed in 0..12 {
         let (mut rng, mut rig, mut node) = (StdRng::seed_from_u64(seed), at_version(0), Node::default());
+        let mut backups = Vec::new();
         for step in 1..60 {
-            act_at_random(&mut rig, Time(step), &mut rng);
+            act_at_random(&mut rig, Time(step), &mut backups, &mut rng);
             if rng.random_bool(0.7) {
                 node.follow(&rig);
             }
@@ -25,6 +26,8 @@ fn a_watch_misses_no_change_whatever_is_saved_deleted_archived_or_restored() {
         rig.steer(Steering::Stop);
         let last = Some(rig.version());
         retain(&mut rig, |it| (it.finished_at, it.last, it.signed_at) = (last, 0, Time(99)));
+        node.follow(&rig);
+        backups.into_iter().for_each(|id| _ = rig.operate(Operation::EndBackup(id)));
         node.follow(&rig);
         assert!(rig.ledger.study().unwrap().versions().is_erased(), "seed {seed}");
     }
@@ -65,7 +68,7 @@ impl Node {
 }
 
 /// The ledger rejects some of these acts.
-fn act_at_random(rig: &mut Rig, now: Time, rng: &mut StdRng) {
+fn act_at_random(rig: &mut Rig, now: Time, backups: &mut Vec<u64>, rng: &mut StdRng) {
     let (study, version) = (rig.study(), rng.random_range(0..=rig.version()));
     match rng.random_range(0..16) {
         0 => {
@@ -80,7 +83,8 @@ fn act_at_random(rig: &mut Rig, now: Time, rng: &mut StdRng) {
             })
         }
         2 => _ = rig.steer(Steering::KeepOnNodes { version }),
-        3 => _ = rig.operate(Operation::NoteBackup),
+        3 => backups.push(begin_backup(rig)),
+        7 if !backups.is_empty() => _ = rig.operate(Operation::EndBackup(backups.remove(0))),
         4 => rig.ledger = Ledger::from_snapshot(&rig.snapshot()).unwrap(),
         5 => {
             let (last, every) = (rng.random_range(2..5), rng.random_bool(0.5).then_some(3));

@@ -117,7 +117,7 @@ fn a_study_that_has_no_step_left_after_a_restore_says_so_when_it_is_given_the_wa
 }
 
 /// Forms a new cluster from the backup, a second later.
-fn restore(rig: &mut Rig, backup: &Backup) {
+pub fn restore(rig: &mut Rig, backup: &Backup) {
     rig.ledger = backup.clone().restore(&rig.authority).0;
     rig.now = rig.now + Duration::from_secs(1);
     rig.apply(Command::Found {
@@ -130,6 +130,6 @@ fn restore(rig: &mut Rig, backup: &Backup) {
     }
 }
 
-fn waive(rig: &mut Rig) {
+pub fn waive(rig: &mut Rig) {
     assert_eq!(rig.steer(Steering::AllowRetry(waiver_after_backup(rig))), Outcome::Done);
 }

@@ -1,7 +1,7 @@
 //! What a round's pooled figures do to a study that has a target.
 
 use wardround_fixtures::CurrentStudy;
-use wardround_ledger::{Decision, Outcome, Study};
+use wardround_ledger::{Command, Decision, Outcome, Study};
 use wardround_model::{Metrics, Provenance};
 use wardround_protocol::{Event, Settings, Stage, Steering, Target};
 
@@ -35,6 +35,29 @@ fn the_version_that_reached_the_target_is_not_deleted() {
     rig.steer(Steering::Stop);
     assert_eq!(retain(&mut rig, |rule| (rule.last, rule.finished_at) = (1, Some(1))), Outcome::Done);
     assert_eq!(kept(&rig), [0, 1]);
+}
+
+#[test]
+fn the_version_that_reached_the_target_is_kept_when_the_study_goes_on() {
+    for mut rig in [Rig::new(), Rig::signed_in_format_8(INVITED, QUORUM, |_| {})] {
+        rig.steer(Steering::Amend(Settings { rounds: 9, ..study(&rig).settings().clone() }));
+        retain(&mut rig, |_| {});
+        rig = after_a_round(rig, Some(figures(0.0, 0.5)));
+        rig.apply(Command::Upgrade);
+        rig.steer(Steering::Resume);
+        rig = after_a_round(after_a_round(rig, None), None);
+        assert_eq!(kept(&rig), [0, 2, 3]);
+    }
+}
+
+#[test]
+fn going_past_the_target_leaves_a_pause_that_was_ordered_for_a_later_version() {
+    let mut rig = Rig::new();
+    rig.steer(Steering::Amend(Settings { rounds: 9, ..study(&rig).settings().clone() }));
+    rig.steer(Steering::Pause { at_version: 2 });
+    rig = after_a_round(rig, Some(figures(0.0, 0.5)));
+    rig.steer(Steering::Resume);
+    assert!(study(&after_a_round(rig, None)).paused());
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! One study's lines, replayed against the promises.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use wardround_identity::{Digest, Name, PublicKey, Signature, Signed};
 use wardround_legacy::audit as old;
@@ -54,7 +54,15 @@ pub(super) struct Study {
     cap_permit: Option<CapPermit>,
     /// The root's latest rule for deleting versions.
     retention: Option<Retention>,
+    /// The cluster has been restored since that rule was given.
+    pub is_retention_suspended: bool,
+    /// The versions that have reached a target since format 9 began.
+    at_target: BTreeSet<u64>,
     patience: Patience,
+    /// In format 8: the open round has an amendment that came after the patience had run out.
+    is_amended_late: bool,
+    /// The quorum of the latest settings, with which a finished study would go on.
+    last_quorum: u32,
     pub inquests: Inquests,
     pub retries: Retries,
 }
@@ -62,7 +70,6 @@ pub(super) struct Study {
 /// What all studies share, as of the line being read.
 pub(super) struct Shared<'a> {
     /// Says by which rules the line is judged.
-    #[allow(dead_code)]
     pub format: Format,
     pub root_key: &'a PublicKey,
     pub roster: &'a mut Roster,
@@ -71,7 +78,12 @@ pub(super) struct Shared<'a> {
 
 impl Study {
     /// Takes the `upgraded` line, at which the rules of format 9 begin.
-    pub fn begin_format_9(&mut self) {}
+    pub fn begin_format_9(&mut self) {
+        self.is_retention_suspended = self.retries.restored_at.is_some();
+        if self.is_amended_late {
+            self.patience = Patience::default();
+        }
+    }
 
     pub fn new(charter: Charter, settings: &Settings) -> Self {
         Self {
@@ -86,7 +98,11 @@ impl Study {
             uploads: BTreeMap::new(),
             cap_permit: None,
             retention: None,
+            is_retention_suspended: false,
+            at_target: BTreeSet::new(),
             patience: Patience::default(),
+            is_amended_late: false,
+            last_quorum: settings.quorum,
             inquests: Inquests::default(),
             retries: Retries::new(),
         }
@@ -100,7 +116,7 @@ impl Study {
 
     #[deny(clippy::wildcard_enum_match_arm)]
     pub fn record(&mut self, line: Line, shared: Shared) -> Result<(), Flaw> {
-        let Shared { root_key, roster, tally, .. } = shared;
+        let Shared { format, root_key, roster, tally } = shared;
         if let Event::Sealed { round, .. } | Event::Opened { round } = line.event {
             self.round(round)?.check_none_is_shut_out()?;
         }
@@ -114,8 +130,11 @@ impl Study {
                 self.retries.restore(version, after);
             }
             Event::Convicted { site, conviction } => self.convict(site, &conviction, roster, root_key)?,
-            Event::Amended { settings, .. } => self.amend(&settings)?,
+            Event::Amended { settings, .. } => self.amend(&settings, format)?,
             Event::Restored { version, from_version, hash, signature, .. } => {
+                if self.patience.has_run_out(&self.charter) && !format.is_8() {
+                    self.quorum = Some(self.last_quorum);
+                }
                 self.restore(version, from_version, hash, signature, root_key)?
             }
             Event::Invited { round, base_version, quorum, sites } => {
@@ -151,13 +170,17 @@ impl Study {
                 self.cap_permit = Some(permit.ok_or(Flaw::UnsignedCap)?.clone());
             }
             Event::DeletionAllowed { rule, .. } => {
-                let is_later =
-                    |rule: &&Retention| self.retention.iter().all(|it| it.signed_at < rule.signed_at);
-                let rule =
-                    rule.verify(root_key).ok().filter(|rule| rule.study == self.digest).filter(is_later);
+                let follows = |rule: &Retention, present: &Retention| {
+                    present.signed_at < rule.signed_at || (self.is_retention_suspended && present == rule)
+                };
+                let rule = rule.verify(root_key).ok().filter(|rule| rule.study == self.digest);
+                let rule = rule.filter(|rule| self.retention.iter().all(|present| follows(rule, present)));
                 self.retention = Some(rule.ok_or(Flaw::UnsignedDeletion)?.clone());
+                self.is_retention_suspended = false;
             }
-            Event::Deleted { from, before } => ensure(self.may_delete(from, before), Flaw::UnsignedDeletion)?,
+            Event::Deleted { from, before } => {
+                ensure(self.may_delete(from, before, format), Flaw::UnsignedDeletion)?
+            }
             Event::CapLowered { round, weight_cap, weights } => {
                 let (charter, cap) = (self.charter.clone(), self.retries.weight_cap());
                 self.round(round)?.weigh_for_cap(&weights, |sealed| charter.lopsided_among(cap, sealed))?;
@@ -211,7 +234,10 @@ impl Study {
             }
             Event::AggregatorBarred { round, .. } => _ = self.round(round)?,
             Event::InquestClosed { round, node_at_fault } => self.inquests.close(round, node_at_fault)?,
-            Event::TargetReached { version } => _ = self.between_rounds(version.saturating_add(1))?,
+            Event::TargetReached { version } => {
+                self.between_rounds(version.saturating_add(1))?;
+                self.at_target.extend(Some(version).filter(|_| !format.is_8()));
+            }
             Event::StudyFinished { version } => {
                 self.between_rounds(version)?;
                 self.quorum = None;
@@ -233,12 +259,14 @@ impl Study {
         Ok(())
     }
 
-    fn may_delete(&self, from: u64, before: u64) -> bool {
+    fn may_delete(&self, from: u64, before: u64, format: Format) -> bool {
         let Some(rule) = self.retention.as_ref().filter(|_| from < before) else { return false };
         let later = self.models.range(before..).take(rule.last as usize).count();
         rule.finished_at.is_none_or(|last| self.quorum.is_none() && last == self.newest().0)
             && later as u64 == rule.last
-            && !self.models.range(from..before).any(|(&version, _)| rule.keeps_for_good(version))
+            && !self.models.range(from..before).any(|(&version, _)| rule.keeps_for_good(version, format))
+            && (rule.last == 0 || self.at_target.range(from..before).next().is_none())
+            && (format.is_8() || rule.finished_at.is_some() || !self.is_retention_suspended)
     }
 
     fn convict(
@@ -265,11 +293,15 @@ impl Study {
         Ok(())
     }
 
-    fn amend(&mut self, settings: &Settings) -> Result<(), Flaw> {
+    fn amend(&mut self, settings: &Settings, format: Format) -> Result<(), Flaw> {
         settings.check_amendment(&self.first_settings, &self.charter).map_err(Flaw::InvalidStudy)?;
-        if self.quorum.replace(settings.quorum).is_none() {
+        let was_finished = self.quorum.replace(settings.quorum).is_none();
+        let has_run_out = self.patience.has_run_out(&self.charter);
+        if was_finished || (has_run_out && !format.is_8()) {
             self.patience = Patience::default();
         }
+        self.is_amended_late = has_run_out && self.open.is_some();
+        self.last_quorum = settings.quorum;
         Ok(())
     }
 
@@ -386,6 +418,7 @@ impl Study {
     /// Returns the number of acceptances that stood.
     pub fn close_round(&mut self) -> u64 {
         let Some(round) = self.open.take() else { return 0 };
+        self.is_amended_late = false;
         let standing = round.standing().len() as u64;
         round.standing().iter().for_each(|site| *self.uploads.entry(site.clone()).or_default() += 1);
         standing
@@ -422,7 +455,12 @@ impl TryFrom<old::Study> for Study {
             uploads,
             cap_permit: None,
             retention: None,
+            is_retention_suspended: false,
+            at_target: BTreeSet::new(),
             patience: Patience::default(),
+            is_amended_late: false,
+            // The old releases had no patience, and a study goes on without an amendment only after that has run out.
+            last_quorum: 0,
             inquests: inquests.into(),
             retries: retries.into(),
         })

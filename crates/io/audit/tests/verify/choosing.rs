@@ -53,6 +53,10 @@ fn patience_runs_out_neither_early_nor_late() {
     };
     assert_eq!(story([2.0, 1.0]).flaw(), None);
     assert_eq!(story([1.0, 2.0]).flaw(), Some(Flaw::WrongPatience));
+    let mut amended = story([1.0, 2.0]);
+    let Event::StudyStarted { settings, .. } = amended.event("start").clone() else { unreachable!() };
+    amended.insert_before("4 invite", Event::Amended { settings, by: name("operator") });
+    assert_eq!(amended.flaw(), None);
     let mut early = story([2.0, 1.0]);
     early.insert_before("4 invite", Event::PatienceRanOut { version: 2 });
     assert_eq!(early.flaw(), Some(Flaw::WrongPatience));

@@ -73,7 +73,7 @@ async fn replace(stage: &Stage, cluster: &Cluster, old: u64) -> anyhow::Result<(
 /// The rest of a backup is versions and audit lines, which are fetched as anyone fetches them.
 async fn back_up(stage: &Stage) -> anyhow::Result<()> {
     let fetching = stage.operator.retry(ONE_REQUEST, |node| async {
-        let (mut download, mut pieces) = (node.backup().await?, Vec::new());
+        let (mut download, mut pieces) = (node.backup(rand::random()).await?, Vec::new());
         while let Some(piece) = download.next().await? {
             pieces.push(Ok(piece));
         }

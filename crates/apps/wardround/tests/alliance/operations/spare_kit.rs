@@ -44,13 +44,16 @@ async fn an_aggregator_leaves_operators_acts_and_refusals_to_the_replicas() {
         kit.nodes = thief.kit.nodes.clone();
         Node::all(&kit)
     };
-    let answer = as_seen_by("operator")[3].backup().await.map(drop);
+    let answer = as_seen_by("operator")[3].backup(rand::random()).await.map(drop);
     assert!(matches!(&answer, Err(Error::Unavailable(why)) if why.contains("aggregator")), "{answer:?}");
     let readers = as_seen_by("reader");
     eventually("the aggregator serves", async || readers[3].status().await.ok()).await;
-    let answer = readers[3].backup().await.map(drop);
+    let answer = readers[3].backup(rand::random()).await.map(drop);
     assert!(matches!(&answer, Err(Error::Unavailable(why)) if why.contains("aggregator")), "{answer:?}");
-    assert_eq!(verdict(async || readers[0].backup().await.map(drop)).await, Err(Refusal::Forbidden));
+    assert_eq!(
+        verdict(async || readers[0].backup(rand::random()).await.map(drop)).await,
+        Err(Refusal::Forbidden)
+    );
 }
 
 async fn cannot_harm_the_log(cluster: &Cluster, thief: &Stolen) {
