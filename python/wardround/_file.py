@@ -20,6 +20,7 @@ from numpy.typing import NDArray
 from . import _checkpoint, _opaque
 from ._sums import Pooled, is_pooled, pooled_from
 from ._tensors import NARROW, Weights, find_ties, is_bfloat16, is_narrow, to_array, widen
+from ._writing import Kind, replacing
 
 
 def load_model(path: str | os.PathLike[str]) -> Weights:
@@ -40,6 +41,8 @@ def save_model(weights: Mapping[str, Any], path: str | os.PathLike[str]) -> None
 
     Every later version keeps these names, shapes and types, and this order. Names that share their memory,
     as tied weights do, stay equal in every version.
+
+    An earlier model at `path` stays until the new one is whole.
     """
     if not hasattr(weights, "items"):
         raise TypeError(
@@ -62,7 +65,7 @@ def save_model(weights: Mapping[str, Any], path: str | os.PathLike[str]) -> None
         end += array.nbytes
     text = json.dumps(header).encode()
     text += b" " * (-len(text) % 8)
-    with open(path, "wb") as file:
+    with replacing(path, _MODEL) as file:
         file.write(len(text).to_bytes(8, "little") + text)
         for name in names:
             file.write(stored[name][-1].tobytes())
@@ -98,6 +101,8 @@ class Model:
     backing: Backing | None = None
     pooled: Weights = field(default_factory=dict)
     """The tensors that hold named sums. They are not among `tensors`."""
+    statistics: frozenset[str] = frozenset()
+    """The names of the tensors that are running statistics, or may be."""
 
     def unfrozen(self) -> Weights:
         return {name: array for name, array in self.tensors.items() if name not in self.frozen}
@@ -161,11 +166,24 @@ def from_header(
     names = order if has_order else sorted(header, key=_numbers_by_value)
     bfloat16 = frozenset(name for name in names if header[name]["dtype"] == "BF16")
     tensors = {name: view(header[name], bytes_of(name)) for name in names}
-    return Model(tensors, has_order, ties=ties, bfloat16=bfloat16, backing=backing, pooled=pooled)
+    noted = json.loads(metadata.get(_STATISTICS, "{}"))
+    statistics = frozenset(name for name in names if name in noted or _NAME_OF_STATISTIC.search(name))
+    return Model(
+        tensors,
+        has_order,
+        ties=ties,
+        bfloat16=bfloat16,
+        backing=backing,
+        pooled=pooled,
+        statistics=statistics,
+    )
 
 
+_MODEL = Kind("a safetensors file", rb".{4}\0{4}\{", ".safetensors")
 _ORDER = "wardround.order"
 _TIES = "wardround.tied"
+_STATISTICS = "wardround.statistics"
+_NAME_OF_STATISTIC = re.compile("running_mean|running_var|moving_mean|moving_variance")
 _TYPES = {
     "F64": "<f8",
     "F32": "<f4",

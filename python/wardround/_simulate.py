@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import filecmp
 import json
 import os
 import shutil
@@ -20,6 +21,7 @@ from ._file import load_model, load_sums, save_model
 from ._link import has_agent
 from ._sums import Pooled
 from ._tensors import Weights
+from ._writing import Kind, replacing
 
 Trainer = Callable[[int], object] | Sequence[str | os.PathLike[str]]
 
@@ -96,16 +98,30 @@ def simulate(
 
 
 def write_study(study: Mapping[str, Any], folder: str | os.PathLike[str]) -> Path:
-    """Writes a study's keys to `study.toml` in `folder`, with any weights beside it."""
+    """Writes a study's keys to `study.toml` in `folder`, with any weights beside it.
+
+    It raises `FileExistsError` if the folder has another first model, or a study file that a person wrote.
+    """
     keys, folder = dict(study), Path(folder)
-    if isinstance(keys.get("model"), Mapping):
-        save_model(keys["model"], folder / "first.safetensors")
-        keys["model"] = "first.safetensors"
-    elif "model" in keys:
-        keys["model"] = os.path.abspath(keys["model"])
-    path = folder / "study.toml"
-    path.write_text("".join(f"{_toml(key)} = {_toml(value)}\n" for key, value in keys.items()), "utf-8")
+    weights = keys["model"] if isinstance(keys.get("model"), Mapping) else None
+    if "model" in keys:
+        keys["model"] = os.path.abspath(keys["model"]) if weights is None else "first.safetensors"
+    text = "".join(f"{_toml(key)} = {_toml(value)}\n" for key, value in keys.items())
+    with replacing(path := folder / "study.toml", _STUDY) as file:
+        file.write(text.encode())
+        if weights is not None:
+            _save_first_model(weights, folder / keys["model"])
     return path
+
+
+def _save_first_model(weights: Mapping[str, Any], path: Path) -> None:
+    """A charter may have been signed for the model that is there, and random weights cannot be made again."""
+    if not path.exists():
+        return save_model(weights, path)
+    with tempfile.TemporaryDirectory(dir=path.parent) as folder:
+        save_model(weights, new := Path(folder, path.name))
+        if not filecmp.cmp(new, path, shallow=False):
+            raise FileExistsError(f"{path} is another model; give each study its own folder, or delete it")
 
 
 def _program() -> str:
@@ -140,6 +156,8 @@ def _run(command: Sequence[str | os.PathLike[str]], quiet: bool) -> None:
 
 
 _ERROR_LINES = 60
+# People do not put their keys in quotes.
+_STUDY = Kind("from `write_study`", rb'"\w+" = ')
 
 # What each site's process runs. It gets this process's import path first, so that it finds the same modules.
 _RUN_FUNCTION = """

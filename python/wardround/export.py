@@ -13,24 +13,32 @@ from __future__ import annotations
 import argparse
 import csv
 import importlib
+import io
 import json
 import os
+import re
 import sys
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
+from ._writing import Kind, replacing
+
 History = Sequence[Mapping[str, Any]]
+
+_TABLE = Kind("an exported history", rb"([^,\n{]+,)*version,", ".csv")
 
 
 def to_csv(history: History, path: str | os.PathLike[str]) -> None:
     """A row for each version and a column for each number, such as `confusion/0/1` or `age/mean`."""
     rows = [dict(_cells(row)) for row in history]
-    with open(path, "w", newline="") as file:
-        writer = csv.DictWriter(file, list({column: None for row in rows for column in row}))
-        writer.writeheader()
-        writer.writerows(rows)
+    text = io.StringIO(newline="")
+    writer = csv.DictWriter(text, list({column: None for row in rows for column in row}))
+    writer.writeheader()
+    writer.writerows(rows)
+    with replacing(path, _TABLE) as file:
+        file.write(text.getvalue().encode())
 
 
 def to_tensorboard(history: History, folder: str | os.PathLike[str]) -> None:
@@ -81,7 +89,7 @@ def main() -> None:
         for write, place in writers.items():
             if place:
                 write(history, place)
-    except ImportError as error:
+    except (ImportError, OSError) as error:
         sys.exit(str(error))
 
 
@@ -98,7 +106,8 @@ def _points(history: History) -> Iterator[tuple[str, float, int]]:
     for row in history:
         step = row["scored_version"] if row["version"] is None else row["version"] - 1
         for name, value in _cells(row):
-            if name not in ("study", "version", "scored_version") and not name.startswith("provenance/"):
+            is_about_figures = re.match(r"(by_site/[^/]+/)?provenance/", name)
+            if name not in ("study", "version", "scored_version") and not is_about_figures:
                 yield name, float(value), step
 
 
