@@ -64,3 +64,27 @@ def test_a_second_figure_does_not_replace_the_first(model, call):
             agent.receive()
             agent.update()
         agent.finish()
+
+
+def test_the_missing_values_of_pandas_are_missing_and_times_are_refused(model):
+    script = """
+        import pandas as pd, pytest
+        values, flags = pd.Series([1, 3, None], dtype="Int64"), pd.Series([1, 0, None, 0], dtype="boolean")
+        stays = np.array([1, 3, "NaT"], "timedelta64[D]")
+        for task in wardround.connect(samples=1):
+            for times in stays, pd.Series(stays), list(stays), [1.5, stays[0]], [pd.Timestamp(0), pd.NaT]:
+                with pytest.raises(ValueError, match="dates and durations"):
+                    task.report(feature=times)
+            task.report(mean=flags, sum=values, lists=[1, pd.NA, 3, pd.NaT], feature=values.to_frame())
+            task.evaluate(flags, pd.Series([0.75, 0.25, 1, None], dtype="Float64"))
+            task.submit()
+    """
+    with Agent.running(script) as agent:
+        agent.give(model, metrics=METRICS)
+        assert agent.receive()["measurement"] == {"value": 1 / 3, "records": 3}
+        assert agent.receive()["measurement"] == {"value": 4}
+        assert agent.receive()["measurement"] == {"value": 2, "records": 2}
+        assert agent.receive()["measurement"] == {"value": 2, "records": 2, "variance": 1}
+        assert agent.receive()["floats"].tolist() == [0.75, 0.25]
+        agent.update()
+        agent.finish()

@@ -14,6 +14,7 @@ import torch
 import ranks_site
 import wardround
 from agent import Agent
+from known_issue import known_issue, promise
 from launched import PIPED, TORCHRUN, dev
 from wardround._metrics import from_agent, measure
 
@@ -134,6 +135,62 @@ def test_ranks_that_did_not_train_together_send_no_update(model):
         agent.give(model)
         assert "did not train together" in agent.receive()["message"]
         agent.finish()
+
+
+@pytest.mark.parametrize(
+    ("mistake", "named"),
+    [
+        ("new['head'] += rank", "head"),
+        ("new['body'][7, 1] += rank", "body"),
+        ("new['head'][0] = [1, 1, np.nan][rank]", "head"),
+        ("new['norm.running_mean'] += rank", None),
+        ("new['body'] = np.nextafter(new['body'], new['body'] + rank)", None),
+    ],
+    ids=["a small tensor", "one value", "not a number", "batch statistics", "rounding"],
+)
+def test_ranks_must_agree_on_each_trained_tensor(model, mistake, named):
+    shapes = {"body": (60, 40), "head": 3, "norm.running_mean": 5000}
+    wardround.save_model({name: np.ones(shape, np.float32) for name, shape in shapes.items()}, model)
+    script = f"""
+        for task in wardround.connect(samples=1, sharded=True):
+            new = moved(task, 1e-5)
+            {mistake}
+            task.submit(new)
+    """
+    with ranks(script) as agent:
+        agent.give(model)
+        answer = agent.receive()
+        assert (
+            f"different weights for `{named}`" in answer["message"] if named else answer["kind"] == "update"
+        )
+        agent.finish()
+
+
+def test_equal_shards_that_show_in_the_labels_must_be_declared(model):
+    script = """
+        for task in wardround.connect(samples=4):
+            barrier()
+            task.evaluate(np.arange(4) <= rank, np.full(4, 0.5))
+            task.submit(moved(task))
+    """
+    with ranks(script) as agent:
+        agent.give(model)
+        assert "pass sharded=True" in agent.receive()["message"]
+        agent.finish()
+
+
+@known_issue("equal-shards")
+def test_equal_shards_that_are_not_declared_do_not_undercount_the_site(model):
+    script = """
+        shard = np.arange(12)[rank::3]
+        for task in wardround.connect(samples=len(shard)):
+            barrier()
+            task.submit(moved(task))
+    """
+    with ranks(script) as agent:
+        agent.give(model)
+        kind, samples = agent.receive()["kind"], agent.receive()["samples"]
+        promise(kind != "update" or samples == 12, f"12 records were counted as {samples}")
 
 
 def test_all_ranks_stop_at_the_same_batch_when_time_is_up_or_the_round_is_cancelled(model):

@@ -22,7 +22,8 @@ from numpy.typing import NDArray
 
 from ._link import AgentError, Link, Offer, Payload, Question, arrays_in
 from ._meeting import Meeting
-from ._pooling import Message, site_figures, trained_together
+from ._pooling import Message, have_undeclared_shards, site_figures
+from ._sketch import Sketch, first_difference
 from ._turns import Turn, Turns
 
 _FIGURES = ("evaluation", "metric", "sum")
@@ -41,7 +42,7 @@ class _Rank:
     is_asking: bool = False
     is_training: bool = False
     figures: list[Message] = field(default_factory=list)
-    sketch: list[float] | None = None
+    sketch: Sketch | None = None
 
     def begin(self) -> None:
         self.is_asking, self.is_training, self.figures, self.sketch = False, True, [], None
@@ -209,9 +210,8 @@ class FirstRank:
         if self._failure or not (round and round.answer) or any(rank.is_training for rank in ranks):
             return
         answer, round.answer = round.answer, []
-        ours = ranks[0].sketch
-        if ours and any(rank.sketch and not trained_together(ours, rank.sketch) for rank in ranks[1:]):
-            answer = [Message("wrong_shape", (), {"message": _APART})]
+        if mistake := _mistake_of(ranks):
+            answer = [Message("wrong_shape", (), {"message": mistake[:1000]})]
         for message in site_figures([rank.figures for rank in ranks], sharded=ranks[0].sharded) + answer:
             round.turn.send(message.kind, *message.payload, **message.fields)
         self._changed.notify_all()
@@ -307,7 +307,19 @@ def _drained(arrays: deque[NDArray[Any]]) -> Iterator[NDArray[Any]]:
         yield arrays.popleft()
 
 
-_APART = (
-    "the ranks submitted different weights, so they did not train together (wrap the network in "
-    "DistributedDataParallel, or gather the whole state_dict and submit it in rank 0 alone)"
-)
+def _mistake_of(ranks: list[_Rank]) -> str | None:
+    """Why rank 0's weights would not be those of all the records that the site has declared."""
+    first = ranks[0]
+    for rank in ranks[1:]:
+        if name := first_difference(first.sketch, rank.sketch):
+            return (
+                f"the ranks submitted different weights for `{name}`, so they did not train together (wrap "
+                "the whole network in DistributedDataParallel, or gather the whole state_dict and submit it "
+                "in rank 0 alone)"
+            )
+    if not first.sharded and have_undeclared_shards([rank.figures for rank in ranks], first.samples):
+        return (
+            "each rank evaluated other records, and as many as `samples`, so that counts only one shard "
+            "(pass sharded=True to wardround.connect)"
+        )
+    return None

@@ -1,21 +1,17 @@
-"""Makes one site's answer out of what each of its ranks has reported and submitted."""
+"""Makes one site's answer out of what each of its ranks has reported."""
 
 from __future__ import annotations
 
 import logging
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
 
-from ._file import Model
-from ._tensors import is_torch, number_type, to_array, widen
-
 log = logging.getLogger("wardround")
 
-_VALUES_IN_A_SKETCH = 1024
 # Devices that work on the same numbers may still round them differently.
 _TOLERANCE = 1e-3
 
@@ -76,31 +72,11 @@ def _site_sums(ranks: Sequence[Sequence[Message]], sharded: bool) -> list[Messag
     return sums
 
 
-def sketch(model: Model, weights: object) -> list[float] | None:
-    """The steps of evenly spaced weights. It is `None` unless all of those are given, and finite."""
-    old = {name: array for name, array in sorted(model.unfrozen().items()) if number_type(array).kind == "f"}
-    stride = (sum(array.size for array in old.values()) // _VALUES_IN_A_SKETCH + 1) | 1
-    steps: list[float] = []
-    if not isinstance(weights, Mapping) or not weights:
-        return None
-    position = 0
-    for name, array in old.items():
-        new, chosen = weights.get(name, array), slice(-position % stride, None, stride)
-        position += array.size
-        try:
-            # Only the chosen values leave a GPU.
-            values = to_array((new if is_torch(new) else to_array(new)).reshape(-1)[chosen])
-            steps += np.subtract(values, widen(array.reshape(-1)[chosen]), dtype=np.float64).tolist()
-            model.release()
-        except (TypeError, ValueError):
-            return None
-    return steps if np.isfinite(steps).all() else None
-
-
-def trained_together(first: Sequence[float], other: Sequence[float]) -> bool:
-    """Whether two sketches mostly agree. Not all need to, since each rank has its own batch statistics."""
-    moved = np.logical_or(first, other)
-    return bool(2 * np.isclose(first, other, rtol=10 * _TOLERANCE, atol=0)[moved].sum() >= moved.sum())
+def have_undeclared_shards(ranks: Sequence[Sequence[Message]], samples: int) -> bool:
+    """Whether ranks have each evaluated as many records as the whole site declares, but with other labels."""
+    evaluations = [it.fields for messages in ranks for it in messages if it.kind == "evaluation"]
+    whole = [it for it in evaluations if it["positives"] + it["negatives"] == samples]
+    return len({it["positives"] for it in whole}) > 1
 
 
 def _pool_evaluation(parts: Sequence[Message]) -> Message:

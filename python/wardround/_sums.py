@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from ._tensors import to_floats
+from ._records import to_floats
 
 Floats = NDArray[np.float64]
 Sum = dict[str, Any]
@@ -42,7 +42,7 @@ def pooled_from(tensors: Mapping[str, Floats]) -> Pooled | None:
 
 
 def part_of(sums: Mapping[str, Sum], name: str, values: Any) -> Floats:
-    """A copy of `values`, if they suit the sum of this name. Those that a masked array hides count as 0."""
+    """A copy of `values`, if they suit the sum of this name. Those that are marked as missing count as 0."""
     if name not in sums:
         raise ValueError(
             f"the study's [sums] has no `{name}`, only {sorted(sums)}. Add a line such as "

@@ -54,7 +54,7 @@ def number_type(array: NDArray[Any]) -> np.dtype[Any]:
 
 def to_array(value: Any) -> NDArray[Any]:
     """An array for an array, a number or a PyTorch tensor on any device. bfloat16 is widened, exactly."""
-    if np.ma.is_masked(value := _with_masks(value)):
+    if np.ma.is_masked(value := with_masks(value)):
         raise ValueError("it is a masked array with missing values; fill them in first")
     if (opaque := _opaque.from_framework(value)) is not None:
         return opaque
@@ -63,18 +63,6 @@ def to_array(value: Any) -> NDArray[Any]:
         value = (value.float() if is_bfloat16(value) else value).numpy()
     array = np.asarray(value)
     return array.astype(np.float32) if is_bfloat16(array) else widen(array)
-
-
-def to_floats(value: Any, *, missing: float) -> NDArray[np.float64]:
-    """A float64 array, in which `missing` stands for each value that a masked array hides."""
-    if np.ma.isMaskedArray(value := _with_masks(value)):
-        return np.where(np.ma.getmaskarray(value), missing, np.asarray(value, np.float64))
-    return to_array(value).astype(np.float64)
-
-
-def hidden(value: Any) -> NDArray[np.bool_]:
-    """Which values a masked array hides. For anything else it is a single `False`."""
-    return np.asarray(np.ma.getmask(_with_masks(value)))
 
 
 def is_bfloat16(value: Any) -> bool:
@@ -87,11 +75,11 @@ def must_be_frozen(array: NDArray[Any]) -> bool:
     return number_type(array).kind in "cV"
 
 
-def _with_masks(value: Any) -> Any:
+def with_masks(value: Any) -> Any:
     """Joins a list that holds masked arrays, since `np.asarray` would drop their masks."""
     nested = (list, tuple, np.ma.MaskedArray)
     if isinstance(value, list | tuple) and any(issubclass(kind, nested) for kind in set(map(type, value))):
-        parts = [_with_masks(part) for part in value]
+        parts = [with_masks(part) for part in value]
         if any(map(np.ma.isMaskedArray, parts)):
             return np.ma.stack(parts)
     return value

@@ -17,7 +17,7 @@ from ._file import Model
 from ._tensors import is_torch, must_be_frozen, number_type, to_array, widen
 from ._ties import aliases, find_drifting_tie
 
-_PIECE_VALUES = 1 << 20
+PIECE_VALUES = 1 << 20
 
 Steps = Iterator[NDArray[np.float32]]
 """One tensor's part of an update, in at least one piece."""
@@ -69,6 +69,11 @@ def update(model: Model, new: object, *, partial: bool) -> list[Steps]:
                 "the tied network's own state_dict)"
             )
     return [_steps(model, name, value) for name, value in checked.items()]
+
+
+def steps_of(model: Model, name: str, value: object) -> Steps:
+    """One tensor's part of an update, whatever the others are."""
+    return _steps(model, name, _checked(name, model.tensors[name], value))
 
 
 def new_bytes(model: Model, new: Mapping[str, Any], names: Iterable[str]) -> list[NDArray[Any]]:
@@ -123,7 +128,7 @@ def _has_changed(model: Model, name: str, value: object) -> bool:
         has_changed = _dense(name, value).tobytes() != old.tobytes()
         model.release()
         return has_changed
-    return any(piece.any() for piece in _steps(model, name, _checked(name, old, value)))
+    return any(piece.any() for piece in steps_of(model, name, value))
 
 
 def _dense(name: str, value: object) -> NDArray[Any]:
@@ -153,8 +158,8 @@ def _can_be_cut(value: Any) -> bool:
 def _steps(model: Model, name: str, value: Any) -> Steps:
     old = model.tensors[name].reshape(-1)
     new = (value if _can_be_cut(value) else to_array(value)).reshape(-1)
-    for first in range(0, old.size or 1, _PIECE_VALUES):
-        piece = slice(first, first + _PIECE_VALUES)
+    for first in range(0, old.size or 1, PIECE_VALUES):
+        piece = slice(first, first + PIECE_VALUES)
         yield _difference(widen(old[piece]), to_array(new[piece]))
         model.release()
 

@@ -1,0 +1,81 @@
+"""How ranks compare their weights without sending them: by a few sums of each tensor's steps.
+
+Every step goes into a sum with a fixed random factor. So a difference shows even if it is in one row alone.
+"""
+
+from __future__ import annotations
+
+import functools
+import math
+from collections.abc import Mapping
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ._file import Model
+from ._tensors import number_type, widen
+from ._update import PIECE_VALUES, WrongShapeError, steps_of
+
+Sketch = dict[str, list[float] | None]
+"""For each tensor that moved: what its rounding amounts to, and its sums. It is `None` if not finite."""
+
+_SUMS = 16
+# Devices that work on the same numbers may still round them differently.
+_TOLERANCE = 0.01
+
+
+def sketch(model: Model, weights: object) -> Sketch | None:
+    """It is `None` if there are no weights of the model's shapes, as in a rank that has only a part.
+
+    It leaves out integers and running statistics, since each rank counts and measures its own batches.
+    """
+    if not isinstance(weights, Mapping) or not weights:
+        return None
+    names = model.unfrozen().keys() & weights.keys() - model.statistics
+    try:
+        found = {
+            it: _of(model, it, weights[it]) for it in names if number_type(model.tensors[it]).kind == "f"
+        }
+    except WrongShapeError:
+        return None
+    return {name: it if math.isfinite(sum(it)) else None for name, it in found.items() if any(it)}
+
+
+def first_difference(first: Sketch | None, other: Sketch | None) -> str | None:
+    """The name of a tensor that the ranks did not train together."""
+    if first is None or other is None:
+        return None
+    for name in sorted(first.keys() | other.keys()):
+        ours, theirs = (it.get(name, [0.0] * (1 + _SUMS)) for it in (first, other))
+        if ours is None:
+            # The agent will say that this is not finite.
+            return None
+        if theirs is None:
+            return name
+        allowed = _TOLERANCE * math.hypot(*ours[1:]) + min(ours[0], theirs[0])
+        if math.dist(ours[1:], theirs[1:]) > allowed:
+            return name
+    return None
+
+
+def _of(model: Model, name: str, value: Any) -> list[float]:
+    old = model.tensors[name].reshape(-1)
+    epsilon = 2.0**-7 if name in model.bfloat16 else float(np.finfo(old.dtype).eps)
+    sums, squares = np.zeros(_SUMS), 0.0
+    with np.errstate(all="ignore"):
+        for index, steps in enumerate(steps_of(model, name, value)):
+            moved = widen(old[index * PIECE_VALUES :][: len(steps)])[steps != 0]
+            squares += np.square(moved, dtype=np.float64).sum()
+            mixed = np.pad(steps * _factors()[: len(steps)], (0, -len(steps) % _SUMS))
+            sums += mixed.reshape(-1, _SUMS).sum(axis=0, dtype=np.float64)
+    return [2 * epsilon * math.sqrt(squares), *sums.tolist()]
+
+
+@functools.cache
+def _factors() -> NDArray[np.float32]:
+    """Ranks may have different releases of NumPy, and only this older generator is the same in all."""
+    random = np.random.RandomState(0)
+    return np.asarray(
+        random.uniform(0.5, 1.5, PIECE_VALUES) * random.choice([-1, 1], PIECE_VALUES), np.float32
+    )
