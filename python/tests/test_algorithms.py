@@ -221,7 +221,7 @@ def test_table_one_has_the_pooled_figures_although_one_site_never_measures_a_col
     for name, row in table_one.result(COLUMNS, model, pooled).items():
         values = np.concatenate([own[name] for own in data])
         known = values[~np.isnan(values)]
-        quartiles = np.quantile(known, [0.25, 0.5, 0.75], method="inverted_cdf")
+        quartiles = np.quantile(known.astype(float), [0.25, 0.5, 0.75])
         assert (row.pop("count"), row.pop("missing")) == (len(known), len(values) - len(known))
         np.testing.assert_allclose(
             list(row.values()), [known.mean(), known.std(ddof=1), *quartiles], rtol=1e-4

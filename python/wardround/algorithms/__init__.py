@@ -1,4 +1,4 @@
-"""Algorithms on named sums. Each uses only the public interface, so copy one to write your own.
+"""Algorithms on named sums. To write your own, copy one.
 
 In each module, `terms` gives the keys that the study needs. `docs/sums.md` shows their use.
 """

@@ -7,6 +7,7 @@ cells that hold the quantiles. Cells are spaced evenly among the float32 numbers
 from __future__ import annotations
 
 import math
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,40 +15,52 @@ from numpy.typing import NDArray
 Edges = NDArray[np.float32]
 Counts = NDArray[np.float64]
 
-# The first and the last cell also hold all values beyond this.
-LARGEST_EDGE = np.float32(2**38)
+LARGEST = np.finfo(np.float32).max
+# With fewer bins, the edges cannot close in on the quantiles. So the search uses this many, and merges them.
+LEAST_BINS = 32
 
 
-def rounds_needed(cells_per_bin: int) -> int:
-    """After so many, the cells can tell apart values that differ in their fifth digit."""
-    return math.ceil(20 / math.log2(cells_per_bin))
+def rounds_needed(bins: int, cells_per_bin: int) -> int:
+    """After so many, the cells can tell any two float32 numbers apart."""
+    return math.ceil((32 - math.log2(bins)) / math.log2(cells_per_bin))
 
 
 def first_edges(columns: int, bins: int) -> Edges:
-    return np.tile(_borders(np.zeros(0, np.float32), bins)[1:-1], (columns, 1))
+    return np.tile(_borders(np.zeros(0, np.float32), bins, LARGEST)[1:-1], (columns, 1))
 
 
-def count(values: Edges, edges: Edges, cells_per_bin: int) -> NDArray[np.intp]:
-    """How many of one column's values lie in each cell."""
-    below = np.searchsorted(np.sort(values), _borders(edges, cells_per_bin)[1:-1])
+def count(values: Edges, edges: Edges, cells_per_bin: int, largest: np.float32) -> NDArray[np.intp]:
+    """How many of one column's values lie in each cell. None may be beyond the `largest` magnitude."""
+    below = np.searchsorted(np.sort(values), _borders(edges, cells_per_bin, largest)[1:-1])
     return np.diff(below, prepend=0, append=len(values))
 
 
-def narrowed(edges: Edges, counts: Counts) -> Edges:
+def narrowed(edges: Edges, counts: Counts, largest: np.float32) -> Edges:
     """Edges below the least record, and on both sides of the cells that hold the quantiles."""
-    borders = _borders(edges, len(counts) // (len(edges) + 1))
-    cells = _last_cells(counts, parts=max(len(edges) // 2, 1))
+    borders = _borders(edges, len(counts) // (len(edges) + 1), largest)
+    cells = _last_cells(counts, parts=len(edges) // 2)
     return borders[np.sort([np.argmax(counts > 0), *cells, *cells + 1])[: len(edges)]]
 
 
-def final(edges: Edges, counts: Counts) -> Edges:
-    """Edges that lie midway between records. A column with few distinct values gets the same edge again."""
-    borders, filled = _borders(edges, len(counts) // (len(edges) + 1)), np.flatnonzero(counts)
+def final(edges: Edges, counts: Counts, largest: np.float32, bins: int) -> Edges:
+    """Edges that lie midway between records. Those that are not needed are equal to another."""
+    borders, filled = _borders(edges, len(counts) // (len(edges) + 1), largest), np.flatnonzero(counts)
     if len(filled) < 2:
         return np.zeros_like(edges)
-    below = np.minimum(_last_cells(counts, parts=len(edges) + 1)[:-1], filled[-2])
+    below = np.minimum(_last_cells(counts, parts=bins)[:-1], filled[-2])
     above = filled[np.searchsorted(filled, below, "right")]
-    return np.asarray((borders[below + 1] + borders[above]) / 2, np.float32)
+    middles = (borders[below + 1].astype(np.float64) + borders[above]) / 2
+    return np.pad(middles.astype(np.float32), (0, len(edges) - len(middles)), "edge")
+
+
+def to_ranks(numbers: Edges) -> NDArray[np.int64]:
+    """Each number's place among all float32 numbers."""
+    return np.asarray(np.abs(numbers).view(np.int32).astype(np.int64) * np.where(np.signbit(numbers), -1, 1))
+
+
+def from_ranks(ranks: NDArray[np.integer[Any]]) -> Edges:
+    sizes = np.abs(ranks).astype(np.int32).view(np.float32)
+    return np.asarray(np.where(ranks < 0, -sizes, sizes))
 
 
 def _last_cells(counts: Counts, parts: int) -> NDArray[np.intp]:
@@ -62,11 +75,8 @@ def _last_cells(counts: Counts, parts: int) -> NDArray[np.intp]:
     return np.asarray(np.searchsorted(reached * parts, reached[-1] * np.arange(1, parts + 1)))
 
 
-def _borders(edges: Edges, cells_per_bin: int) -> Edges:
-    """The borders of all cells. It works on each number's rank among the float32 numbers, which is exact."""
-    ends = np.concatenate([[-LARGEST_EDGE], edges, [LARGEST_EDGE]])
-    ranks = np.abs(ends).view(np.int32).astype(np.int64) * np.where(np.signbit(ends), -1, 1)
+def _borders(edges: Edges, cells_per_bin: int, largest: np.float32) -> Edges:
+    """The borders of all cells. It works on ranks, which is exact."""
+    ranks = to_ranks(np.concatenate([[-largest], edges, [largest]]))
     steps = np.outer(np.diff(ranks), np.arange(cells_per_bin)) // cells_per_bin
-    ranks = np.append(ranks[:-1, None] + steps, ranks[-1])
-    sizes = np.abs(ranks).astype(np.int32).view(np.float32)
-    return np.asarray(np.where(ranks < 0, -sizes, sizes))
+    return from_ranks(np.append(ranks[:-1, None] + steps, ranks[-1]))

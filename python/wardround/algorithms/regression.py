@@ -1,11 +1,12 @@
 """Logistic regression and site-stratified Cox regression, by Newton's method on the pooled score and Hessian.
 
-The result is that of the pooled records. Ten rounds are usually enough.
+The result is that of the pooled records. Ten rounds are usually enough, and strong factors need more.
 """
 
 from __future__ import annotations
 
-from collections.abc import Callable
+import functools
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from typing import Any, Literal
 
@@ -13,6 +14,8 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 import wardround
+
+from . import _columns, _newton
 
 Floats = NDArray[np.float64]
 
@@ -27,103 +30,162 @@ class Fit:
     sites: int
 
 
-def terms(columns: int) -> dict[str, Any]:
-    """The study's keys for a model with so many coefficients."""
+def terms(columns: int | Iterable[str]) -> dict[str, Any]:
+    """The study's keys for a model with a coefficient for each of these columns, in this order.
+
+    Sites can pass tables only if the columns have names. With a number, they must pass plain arrays.
+    """
+    count, settings, names = _columns.signed(columns)
     return {
-        "model": {"beta": np.zeros(columns)},
-        "max_abs_update": 1e6,
+        "model": {"beta": np.zeros(count), **names},
+        "max_abs_update": {"default": 1, "beta": _newton.LONGEST_STEP},
         "max_samples": 1,
         "clip_norm": "none",
-        "sums": {
-            "score": {"shape": [columns], "limit": 1e12},
-            "hessian": {"shape": [columns, columns], "limit": 1e15},
-        },
-    }
+        "sums": _newton.sums(count),
+    } | ({"settings": settings} if settings else {})
 
 
-def logistic(inputs: ArrayLike, labels: ArrayLike) -> None:
+def logistic(inputs: Any, labels: ArrayLike) -> None:
     """One site's whole trainer. `inputs` has a row for each record, and a column of ones for an intercept."""
-    x, y = _rows(inputs), _flags(labels)
-
-    def derivatives(beta: Floats) -> tuple[Floats, Floats]:
-        chance = np.exp(-np.logaddexp(0, -x @ beta))
-        return x.T @ (y - chance), (x.T * (chance * (1 - chance))) @ x
-
-    newton(derivatives, samples=len(x))
+    outcomes = _columns.outcomes(labels, inputs)
+    _train(inputs, functools.partial(_Logistic, outcomes), len(outcomes))
 
 
 def cox(
-    inputs: ArrayLike, times: ArrayLike, events: ArrayLike, ties: Literal["breslow", "efron"] = "breslow"
+    inputs: Any, times: ArrayLike, events: ArrayLike, ties: Literal["breslow", "efron"] = "breslow"
 ) -> None:
     """One site's whole trainer. Each site has its own baseline hazard. `events` is 0 if censored."""
     if ties not in ("breslow", "efron"):
         raise ValueError('ties must be "breslow" or "efron"')
-    x, event = _rows(inputs), _flags(events)
-    x = x - x.mean(axis=0)
-    distinct, time = np.unique(_rows([np.asarray(times)])[0], return_inverse=True)
-    # For each event: the index of its time, and the share of the tied events that has left the risk set.
-    at = np.sort(time[event == 1])
-    gone = (np.arange(len(at)) - np.searchsorted(at, at)) / np.bincount(at)[at] * (ties == "efron")
-
-    def by_time(values: Floats, index: NDArray[np.intp] = time) -> Floats:
-        return np.bincount(index, values, len(distinct)).astype(np.float64)
-
-    def at_risk(values: Floats) -> Floats:
-        return np.asarray(by_time(values)[::-1].cumsum()[::-1][at] - gone * by_time(values * event)[at])
-
-    def derivatives(beta: Floats) -> tuple[Floats, Floats]:
-        risk = np.exp(x @ beta)
-        total = at_risk(risk)
-        means = np.stack([at_risk(risk * column) / total for column in x.T], axis=1)
-        hazard = by_time(1 / total, at).cumsum()[time] - event * by_time(gone / total, at)[time]
-        return event @ x - means.sum(axis=0), (x.T * (risk * hazard)) @ x - means.T @ means
-
-    newton(derivatives, samples=len(x))
+    ends = _columns.beside(times, inputs, allows_times=True)
+    if not np.isfinite(ends).all():
+        raise ValueError("pass a finite time for each record; fill in or drop what is missing")
+    _train(inputs, functools.partial(_Cox, ends, _columns.outcomes(events, inputs), ties), len(ends))
 
 
-def newton(derivatives: Callable[[Floats], tuple[Floats, Floats]], *, samples: int) -> None:
-    """The trainer for any model. `derivatives` gives this site's score and negative Hessian."""
+def newton(
+    derivatives: Callable[[Floats], tuple[Floats, Floats]],
+    *,
+    samples: int,
+    log_likelihood: Callable[[Floats], float] | None = None,
+) -> None:
+    """The trainer for any model. `derivatives` gives this site's score and negative Hessian.
+
+    With this site's `log_likelihood`, a step that overshoots is shortened. Without it, every step is whole.
+    """
+
+    def along(start: Floats, step: Floats) -> Callable[[float], float]:
+        return lambda fraction: log_likelihood(start + fraction * step) if log_likelihood else 0.0
+
     for task in wardround.connect(samples=samples):
-        beta = task.weights["beta"]
-        if task.pooled:
-            step, covariance = _step(task.pooled)
-            # A smaller step is mostly rounding, which could move some sites' coefficients and not others'.
-            if (np.abs(step) > 1e-9 * np.sqrt(covariance.diagonal())).any():
-                beta = beta + step
-        score, hessian = derivatives(beta)
-        task.add(score=score, hessian=hessian)
-        task.submit({"beta": beta})
+        _newton.advance(task, derivatives, along)
 
 
 def result(model: wardround.Weights, pooled: wardround.Pooled) -> Fit:
-    """The fit in a version. It raises `ValueError` unless the coefficients have converged."""
-    step, covariance = _step(pooled)
+    """The fit in a version. It raises `ValueError` if that has not converged, or if rounding spoils it."""
+    totals = _newton.Totals.of(pooled, _columns.names_in(model))
+    if totals.has_overshot():
+        raise ValueError("the fit has not converged: its last step overshot. Give the study more rounds")
+    step, covariance = totals.solve()
     errors = np.sqrt(covariance.diagonal())
-    if not (np.abs(step) <= 1e-7 * errors).all():
+    if np.abs(step).max() > _newton.LONGEST_STEP:
+        raise ValueError(
+            f"the fit has not converged: a coefficient moves by at most {_newton.LONGEST_STEP:g} in a round. "
+            f"Have all sites multiply column {_columns.label(totals.names, int(np.abs(step).argmax()))} "
+            "by the same large number"
+        )
+    if not totals.is_negligible(step, covariance, 1e-7):
+        if (np.abs(step) <= 1e-6 * errors).all() and (is_long := totals.is_long(step)).any():
+            raise ValueError(
+                f"the fit has not converged: the coefficient of column "
+                f"{_columns.label(totals.names, int(is_long.argmax()))} keeps growing. "
+                "It predicts the outcome perfectly, alone or with others, so no fit exists; leave it out"
+            )
         raise ValueError(
             f"the fit has not converged: its next step is {np.abs(step / errors).max():.2g} standard errors. "
             "Give the study more rounds, and check that no column predicts the outcome perfectly"
         )
-    return Fit(model["beta"] + step, errors, covariance, pooled.sites)
+    return Fit(model["beta"] + step, errors, (covariance + covariance.T) / 2, pooled.sites)
 
 
-def _step(pooled: wardround.Pooled) -> tuple[Floats, Floats]:
-    sizes = np.sqrt(pooled["hessian"].diagonal())
-    if not (sizes > 0).all() or np.linalg.cond(scaled := pooled["hessian"] / np.outer(sizes, sizes)) > 1e12:
-        raise ValueError("a column is a combination of the others, or never varies; leave it out")
-    covariance = np.linalg.inv(scaled) / np.outer(sizes, sizes)
-    return covariance @ pooled["score"], covariance
+def _train(inputs: Any, model_of: Callable[[Floats], _Logistic | _Cox], samples: int) -> None:
+    model = None
+    for task in wardround.connect(samples=samples):
+        model = model or model_of(_columns.in_signed_order(inputs, task, len(task.weights["beta"])))
+        _newton.advance(task, model.derivatives, model.along)
 
 
-def _rows(values: ArrayLike) -> Floats:
-    rows = np.asarray(values, np.float64)
-    if rows.ndim != 2 or not np.isfinite(rows).all():
-        raise ValueError("pass a row of finite numbers for each record; fill in or drop what is missing")
-    return rows
+class _Logistic:
+    def __init__(self, labels: Floats, inputs: Floats) -> None:
+        self._x, self._signs = inputs, 2 * labels - 1
+
+    def derivatives(self, beta: Floats) -> tuple[Floats, Floats]:
+        margins = self._signs * (self._x @ beta)
+        right, wrong = np.exp(-np.logaddexp(0, -margins)), np.exp(-np.logaddexp(0, margins))
+        return self._x.T @ (self._signs * wrong), (self._x.T * (right * wrong)) @ self._x
+
+    def along(self, start: Floats, step: Floats) -> Callable[[float], float]:
+        margins, change = self._signs * (self._x @ start), self._signs * (self._x @ step)
+        return lambda fraction: -np.logaddexp(0, -margins - fraction * change).sum()
 
 
-def _flags(values: ArrayLike) -> Floats:
-    flags = np.asarray(values, np.float64)
-    if flags.ndim != 1 or not np.isin(flags, (0, 1)).all():
-        raise ValueError("pass one outcome, 0 or 1, for each record")
-    return flags
+class _Cox:
+    """Each risk is taken relative to the greatest that is still at risk at the time, so none overflows."""
+
+    def __init__(self, times: Floats, events: Floats, ties: str, inputs: Floats) -> None:
+        # A record that ends before the first event is in no risk set.
+        is_used = times >= times[events == 1].min(initial=np.inf)
+        x, self._events = inputs[is_used], events[is_used]
+        # Unlike a mean, a median leaves exact zeros in a column that never varies.
+        self._x = x - np.median(x, axis=0) if len(x) else x
+        distinct, self._time = np.unique(times[is_used], return_inverse=True)
+        self._times = len(distinct)
+        # For each event: the index of its time, and the share of the tied events that has left the risk set.
+        self._at = at = np.sort(self._time[self._events == 1])
+        self._gone = (np.arange(len(at)) - np.searchsorted(at, at)) / np.bincount(at)[at] * (ties == "efron")
+
+    def derivatives(self, beta: Floats) -> tuple[Floats, Floats]:
+        x, at, time = self._x, self._at, self._time
+        risk, levels = self._risks(x @ beta)
+        total = self._at_risk(risk, levels)
+        means = np.stack([self._at_risk(risk * column, levels) / total for column in x.T], axis=1)
+        hazard = _running_sum(self._by_time(1 / total, at), -levels)[time]
+        hazard -= self._events * self._by_time(self._gone / total, at)[time]
+        return self._events @ x - means.sum(axis=0), (x.T * (risk * hazard)) @ x - means.T @ means
+
+    def along(self, start: Floats, step: Floats) -> Callable[[float], float]:
+        first, change = self._x @ start, self._x @ step
+
+        def log_likelihood(fraction: float) -> float:
+            predictors = first + fraction * change
+            risk, levels = self._risks(predictors)
+            own = self._events @ (predictors - levels[self._time])
+            return float(own - np.log(self._at_risk(risk, levels)).sum())
+
+        return log_likelihood
+
+    def _risks(self, predictors: Floats) -> tuple[Floats, Floats]:
+        """Each record's risk over the exponential of its time's level, and those levels."""
+        greatest = np.full(self._times, -np.inf)
+        np.maximum.at(greatest, self._time, predictors)
+        # Few different levels make the running sums quick.
+        levels = 200 * np.rint(np.maximum.accumulate(greatest[::-1])[::-1] / 200)
+        return np.exp(predictors - levels[self._time]), levels
+
+    def _at_risk(self, values: Floats, levels: Floats) -> Floats:
+        later = _running_sum(self._by_time(values, self._time)[::-1], levels[::-1])[::-1]
+        tied = self._by_time(values * self._events, self._time)
+        return np.asarray(later[self._at] - self._gone * tied[self._at])
+
+    def _by_time(self, values: Floats, index: NDArray[np.intp]) -> Floats:
+        return np.bincount(index, values, self._times).astype(np.float64)
+
+
+def _running_sum(values: Floats, levels: Floats) -> Floats:
+    """The running sum of values whose units are the exponentials of `levels`, which never fall."""
+    sums, begins = values.copy(), np.flatnonzero(np.diff(levels, prepend=-np.inf))
+    for begin, end in zip(begins, [*begins[1:], len(values)], strict=False):
+        if begin:
+            sums[begin] += sums[begin - 1] * np.exp(levels[begin - 1] - levels[begin])
+        sums[begin:end] = sums[begin:end].cumsum()
+    return sums

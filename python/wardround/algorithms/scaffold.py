@@ -1,11 +1,17 @@
 """SCAFFOLD (Karimireddy et al., 2020, option I), which keeps unlike sites from drifting apart in local steps.
 
-The shared control is the total of each site's last counted control. Beside it goes a note of when each was
-last counted, so a site whose update was lost knows that, and the two never fall out of step.
+The shared control is the total of each site's last counted control. Beside it goes a note from each site
+that names that control, so a site whose update was lost knows that, and the two never fall out of step.
+
+A site may lack the control that its note names, as it does after the study has gone back. It then makes
+its note negative, and in the next round all sites begin their controls afresh.
 """
 
 from __future__ import annotations
 
+import hashlib
+import logging
+import math
 import os
 from pathlib import Path
 from typing import Any
@@ -14,52 +20,110 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 import wardround
+from wardround._records import to_floats
+from wardround._writing import Kind, replacing
+
+Floats = NDArray[np.float64]
+
+log = logging.getLogger("wardround")
+
+_CONTROL = Kind("a control", b"", ".f64")
+# After a restore, a round's number begins with the time, and its last six digits go on counting.
+_ROUNDS = 10**6
 
 
 def terms(parameters: int, sites: int, limit: float = 1e9) -> dict[str, Any]:
     """The study's keys. `limit` bounds each element of the gradient, summed over all sites' records."""
     array = {"shape": [parameters + 1 + sites], "limit": limit}
-    return {"sums": {"control": array, "control_change": array}}
+    return {"sums": {"control": array, "control_change": array, "control_round": {"limit": _ROUNDS}}}
 
 
 def correction(
     task: wardround.Task, gradient: ArrayLike, *, samples: int, site: int, folder: str | os.PathLike[str]
-) -> NDArray[np.float64]:
+) -> Floats:
     """What to add to the gradient in each local step. Call it once for each task.
 
     `gradient` is that of this site's mean loss at `task.weights`, as one flat array. `site` is its own
     number, from 0. Its controls are kept in `folder`, which is as private as its records.
     """
-    weighted = samples * np.append(gradient, 1.0)
-    [length], notes = task.sums["control"]["shape"], len(weighted)
+    slope = to_floats(gradient, missing=math.nan).ravel()
+    [length], limit = task.sums["control"]["shape"], task.sums["control"]["limit"]
+    notes = len(slope) + 1
     if not 0 <= site < length - notes:
         raise ValueError(f"the study's sums have no room for site {site} and {notes - 1} parameters")
-    total = np.zeros(length)
-    if task.pooled:
-        # Every site has passed on the same total.
-        total = task.pooled["control"] / task.pooled.sites + task.pooled["control_change"]
-    new = np.append(weighted, (np.arange(length - notes) == site) * (task.step + 1))
-    counted_at = round(total[notes + site])
-    counted, pending = (Path(folder, f"control-{step}.npy") for step in (counted_at, task.step + 1))
-    old = np.load(counted) if counted_at else np.zeros(length)
-    _store(new, pending, keeping=counted)
-    task.add(control=total, control_change=new - old)
-    own = old if counted_at else new
-    shared = total if task.pooled else own
-    return np.asarray(shared[: notes - 1] / shared[notes - 1] - own[: notes - 1] / own[notes - 1])
+    # The sums do not round multiples of this unit. Their errors would otherwise add up over the rounds.
+    unit = min(2.0 ** math.ceil(math.log2(limit) - (72 if length <= 2**14 else 40)), 1)
+    new = np.rint(samples * np.append(slope, 1.0) / unit) * unit
+    total = _total(task.pooled, notes) if task.pooled else np.zeros(length)
+    note = round(total[notes + site])
+    new_note = _new_note(task, limit, unlike=note)
+    old = _load(_path(folder, note)) if note else np.zeros(notes)
+    _store(new, _path(folder, new_note), keeping=_path(folder, note))
+    change = np.zeros(length)
+    if old is None:
+        log.warning("%s lacks the control of version %d, so all sites begin afresh", folder, task.version)
+        # Nobody uses this total. Without noise it could show one site's part.
+        change[:notes] = np.random.default_rng(list(_checksum(new))).uniform(-limit, limit, notes)
+        change[notes + site] = -note - 1
+    else:
+        change[:notes], change[notes + site] = new - old, new_note - note
+    task.add(control=total, control_change=change)
+
+    if _aborted_rounds(task) >= 2:
+        # At the optimum, rounding moves only some sites' weights, and such a round is aborted each time.
+        # A round in which nobody moves is saved.
+        return -slope
+    own = old if note and old is not None else new
+    shared = total[:notes] if total[notes - 1] else own
+    return np.asarray(shared[:-1] / shared[-1] - own[:-1] / own[-1])
 
 
-def _store(control: NDArray[np.float64], path: Path, keeping: Path) -> None:
+def _total(pooled: wardround.Pooled, notes: int) -> Floats:
+    # Every site has passed on the same total.
+    total = pooled["control"] / pooled.sites + pooled["control_change"]
+    if (total[notes:] < 0).any():
+        return np.zeros_like(total)
+    if np.count_nonzero(total[notes:]) < pooled.sites:
+        raise ValueError("two sites have passed the same `site`; give each its own number, in a new study")
+    return total
+
+
+def _aborted_rounds(task: wardround.Task) -> int:
+    """How many rounds have begun from this version before. Every site gets the same number."""
+    if "control_round" not in task.sums:
+        return 0
+    task.add(control_round=task.round % _ROUNDS)
+    if not task.pooled:
+        return 0
+    return (task.round - 1 - round(float(task.pooled["control_round"]) / task.pooled.sites)) % _ROUNDS
+
+
+def _new_note(task: wardround.Task, limit: float, unlike: int) -> int:
+    """A whole number above 0 for this round. The version would not do, since it can recur after a restore."""
+    digest = hashlib.sha256(f"{task.study} {task.version} {task.round}".encode()).digest()
+    note = 1 + int.from_bytes(digest, "little") % max(int(min(limit, 2**32)) - 2, 1)
+    return note + (note == unlike)
+
+
+def _path(folder: str | os.PathLike[str], note: int) -> Path:
+    return Path(folder, f"control-{note}.f64")
+
+
+def _load(path: Path) -> Floats | None:
+    """It is `None` if the file is missing or damaged."""
+    file = path.read_bytes() if path.exists() else b""
+    control = np.frombuffer(file[32 : len(file) - len(file) % 8])
+    return control if _checksum(control) == file[:32] else None
+
+
+def _store(control: Floats, path: Path, keeping: Path) -> None:
     """It must be on the disk before it can be counted."""
     path.parent.mkdir(0o700, parents=True, exist_ok=True)
-    for stale in set(path.parent.glob("control-*.npy")) - {keeping}:
-        stale.unlink()
-    with open(path, "wb") as file:
-        np.save(file, control)
-        file.flush()
-        os.fsync(file)
-    directory = os.open(path.parent, os.O_RDONLY)
-    try:
-        os.fsync(directory)
-    finally:
-        os.close(directory)
+    for stale in {*path.parent.glob("control-*.f64"), *path.parent.glob("control-*.npy")} - {keeping, path}:
+        stale.unlink(missing_ok=True)
+    with replacing(path, _CONTROL) as file:
+        file.write(_checksum(control) + control.tobytes())
+
+
+def _checksum(control: Floats) -> bytes:
+    return hashlib.sha256(control.tobytes()).digest()

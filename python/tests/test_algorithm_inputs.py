@@ -1,0 +1,94 @@
+"""The ready-made algorithms refuse records that they would misread, and name the cause. These run alone."""
+
+import numpy as np
+import pandas as pd
+import pytest
+import xgboost
+
+import wardround
+from wardround.algorithms import regression, table_one, trees
+
+X = np.random.default_rng(0).normal(size=(40, 2))
+FRAME, LABELS, DAYS = pd.DataFrame(X, columns=["age", "pulse"]), np.arange(40) % 2, np.arange(1, 41)
+IS_LAST = np.arange(40) == 39
+TRAINERS = {
+    "logistic": (regression.terms, regression.logistic),
+    "cox": (regression.terms, lambda inputs, labels: regression.cox(inputs, DAYS, labels)),
+    "trees": (trees.terms, trees.boost),
+}
+MISTAKES = {
+    "masked": (np.ma.array(X, mask=np.c_[IS_LAST & False, IS_LAST]), LABELS, "`pulse` has missing"),
+    "masked rows": ([np.ma.array(row, mask=[0, 1]) for row in X], LABELS, "`pulse` has missing"),
+    "NA": (FRAME.assign(age=pd.Series(LABELS, dtype="boolean").mask(IS_LAST)), LABELS, "`age` has missing"),
+    "None": ([*X[:-1].tolist(), [None, 1]], LABELS, "`age` has missing"),
+    "dates": (FRAME.assign(age=DAYS.astype("datetime64[D]")), LABELS, "`age` must hold numbers: dates"),
+    "text": (FRAME.assign(pulse="high"), LABELS, "`pulse` must hold numbers"),
+    "masked label": (X, np.ma.array(LABELS, mask=IS_LAST), "outcome is missing"),
+    "NA label": (X, pd.Series(LABELS, dtype="boolean").mask(IS_LAST), "outcome is missing"),
+    "one label": (X, [1], "each of the 40 records"),
+    "shuffled labels": (FRAME, pd.Series(LABELS)[::-1], "another order"),
+    "absent column": (FRAME[["age"]], LABELS, r"names: \['pulse'\]"),
+    "column twice": (FRAME[["age", "pulse", "age"]], LABELS, r"names: \['age'\]"),
+    "narrow array": (X[:, :1], LABELS, "a row of 2 columns"),
+}
+
+
+@pytest.fixture(autouse=True)
+def desk(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+def sign(terms: dict) -> None:
+    wardround.write_study({"name": "s", "rounds": 3} | terms, ".")
+
+
+@pytest.mark.parametrize(("inputs", "labels", "words"), MISTAKES.values(), ids=MISTAKES)
+@pytest.mark.parametrize(("terms", "train"), TRAINERS.values(), ids=TRAINERS)
+def test_a_mistake_in_the_records_is_named(terms, train, inputs, labels, words):
+    sign(terms(["age", "pulse"]))
+    with pytest.raises(ValueError, match=words):
+        train(inputs, labels)
+
+
+@pytest.mark.parametrize("table", [FRAME, FRAME.to_records(index=False), dict(FRAME)], ids=type)
+@pytest.mark.parametrize(("terms", "train"), TRAINERS.values(), ids=TRAINERS)
+def test_named_columns_are_refused_if_the_study_signed_no_names(terms, train, table):
+    sign(terms(2))
+    with pytest.raises(ValueError, match="signed no names"):
+        train(table, LABELS)
+    train(FRAME.to_numpy(), LABELS)
+
+
+@pytest.mark.parametrize("wrap", [np.asarray, pd.Series, list])
+def test_a_missing_time_is_refused(wrap):
+    days = DAYS.astype("timedelta64[D]")
+    days[7] = np.timedelta64("NaT")
+    with pytest.raises(ValueError, match="finite time for each record"):
+        regression.cox(X, wrap(days), LABELS)
+
+
+@pytest.mark.parametrize(("pulse", "words"), [(2 * X[:, 0], "a combination"), (0.1, "never varies")])
+def test_a_column_that_adds_nothing_is_named(pulse, words):
+    sign(regression.terms(["age", "pulse"]))
+    with pytest.raises(ValueError, match=f"`pulse` (is )?{words}"):
+        regression.cox(FRAME.assign(pulse=pulse), DAYS, LABELS)
+
+
+def test_an_exported_forest_knows_its_columns():
+    trees.save_for_xgboost(trees.terms(FRAME.columns)["model"], "forest.json")
+    assert xgboost.Booster(model_file="forest.json").feature_names == ["age", "pulse"]
+
+
+@pytest.mark.parametrize("ends", [[0, 5, 30], [30, 0.5], [1, 1], ["0", "9"], [0, np.inf], 30, None])
+def test_a_range_is_checked_before_it_is_signed(ends):
+    with pytest.raises(ValueError, match="the range of `lactate`"):
+        table_one.terms({"lactate": {"unit": "mmol/L", "range": ends}})
+
+
+def test_a_table_of_release_0_4_0_is_refused_with_the_step_to_take():
+    columns = {"age": {"unit": "years", "range": [0, 110]}}
+    sign(table_one.terms(columns) | {"model": (model := {"cell": np.zeros((1, 3), np.int64)})})
+    with pytest.raises(ValueError, match="Sign a new study"):
+        table_one.contribute({"age": [70]})
+    with pytest.raises(ValueError, match="Sign a new study"):
+        table_one.result(columns, model, wardround.Pooled({}, 3))

@@ -1,0 +1,104 @@
+"""The ready-made algorithms beside what operators do: going back, and starting a second study."""
+
+import numpy as np
+import pytest
+
+import wardround
+from alliance import SITES, SMALLEST_STUDY
+from pooled import run
+from wardround.algorithms import regression, scaffold, table_one
+
+OPTIMA = np.random.default_rng(0).normal(size=(3, 32))
+CURVATURES = np.random.default_rng(1).uniform(0.5, 2, (3, 32))
+SCAFFOLD = f"""
+import os, numpy as np, wardround
+from wardround.algorithms import scaffold
+site = "abc".index(os.environ["SITE"])
+optimum, curvature = np.array({OPTIMA.tolist()})[site], np.array({CURVATURES.tolist()})[site]
+for task in wardround.connect(samples=100):
+    w = task.weights["w"].astype(float)
+    slope = curvature * (w - optimum)
+    correction = scaffold.correction(task, slope, samples=100, site=site, folder=str(site))
+    for _ in range(5):
+        w = w - 0.1 * (curvature * (w - optimum) + correction)
+    task.submit({{"w": w}})
+"""
+
+
+@pytest.mark.parametrize(
+    "names",
+    [("control", "control_change", "control_round"), ("control", "control_change")],
+    ids=["today's terms", "those of 0.4.0"],
+)
+def test_scaffold_reaches_the_optimum_after_going_back_and_after_a_control_is_damaged(mishaps, names):
+    mishaps.write("train.py", SCAFFOLD)
+    sums = {name: scaffold.terms(32, 3)["sums"][name] for name in names}
+    mishaps.begin(parameters=32, sums=sums, max_abs_update=10.0, clip_norm="none")
+    mishaps.advance(5)
+    sign = "charter.json --root root --out"
+    mishaps.run(f"study sign-restore {sign} back.json --from-version 2 --at-version 5")
+    mishaps.run(f"study sign-waiver {sign} same.json --at-version 6 --same-sites")
+    mishaps.operate("study restore back.json --waiver same.json")
+    mishaps.advance(3)
+    assert all("all sites begin afresh" in mishaps.log(site) for site in SITES)
+    for file in (mishaps.folder / "1").iterdir():
+        file.write_bytes(file.read_bytes()[:-1] + b"\x45")
+    mishaps.advance(16)
+    mishaps.operate("model get --out last.safetensors")
+    found = wardround.load_model(mishaps.folder / "last.safetensors")["w"]
+    np.testing.assert_allclose(found, np.average(OPTIMA, axis=0, weights=CURVATURES), atol=2e-3)
+
+
+LEAST_SQUARES = """
+(x, y), folder = data, f"{sys.argv[1]}/controls-{site}"
+gradient = lambda w: x.T @ (x @ w - y) / len(y)
+for task in wardround.connect(samples=len(y)):
+    w = task.weights["w"]
+    correction = scaffold.correction(task, gradient(w), samples=len(y), site=%s, folder=folder)
+    for _ in range(10):
+        w -= 0.1 * (gradient(w) + correction)
+    task.submit({"w": w})
+"""
+
+
+def least_squares(number: str) -> tuple[np.ndarray, np.ndarray]:
+    data = []
+    for site, count in enumerate([900, 700, 500, 300]):
+        random = np.random.default_rng(site)
+        x = random.normal(site / 4, 1, (count, 5))
+        data.append((x, x @ (np.arange(5) + 1 + site / 3) + random.normal(size=count)))
+    keys = {"model": {"w": np.zeros(5, np.float32)}, "max_abs_update": 100, "max_samples": 1000, "rounds": 30}
+    found = run(LEAST_SQUARES % number, data, keys | scaffold.terms(5, 4)).model["w"]
+    return found, np.linalg.lstsq(*map(np.concatenate, zip(*data, strict=True)))[0]
+
+
+def test_scaffold_finishes_after_it_has_converged():
+    np.testing.assert_allclose(*least_squares("site"), atol=1e-5)
+
+
+def test_two_scaffold_sites_with_one_number_are_told():
+    with pytest.raises(wardround.SimulationError, match="the same `site`"):
+        least_squares("site // 2")
+
+
+def test_a_second_study_of_one_shape_starts_if_it_has_other_columns_or_accepts_the_risk(alliance):
+    alliance.start_nodes()
+    alliance.operate("cluster wait")
+    alliance.enrol()
+
+    def start(name: str, keys: dict):
+        (folder := alliance.folder / name).mkdir()
+        wardround.write_study(SMALLEST_STUDY | {"name": name} | keys, folder)
+        alliance.run(f"study sign {name}/study.toml --root root --out {name}.json")
+        return alliance.attempt(
+            f"study start {name}/study.toml --charter {name}.json --kit operator --timeout 300s"
+        )
+
+    def table(names: list[str]) -> dict:
+        return table_one.terms({name: {"unit": "1", "range": [0, 1]} for name in names})
+
+    for kind, terms in ("table", table), ("fit", regression.terms):
+        assert start(f"{kind}-a", terms(["age", "sex"])).returncode == 0
+        assert start(f"{kind}-b", terms(["age", "bmi"])).returncode == 0
+        assert "same_model" in start(f"{kind}-c", terms(["age", "sex"])).stderr
+        assert start(f"{kind}-d", terms(["age", "sex"]) | {"accepted_risks": ["same_model"]}).returncode == 0
