@@ -114,6 +114,7 @@ from flwr.app import Array, ArrayRecord, Error, Message, RecordDict
 from flwr.client import Client, NumPyClient
 from flwr.client.mod import secaggplus_mod
 from flwr.clientapp import ClientApp
+from flwr.clientapp.mod import fixedclipping_mod
 from flwr.serverapp import ServerApp
 
 def training(function, **options):
@@ -170,6 +171,10 @@ def test_a_flower_apps_mods_and_lifespan_run(frameworks_python, model, capfd):
         ("ServerApp()", "choose the strategy with [optimizer]"),
         ("ClientApp()", "no plain @app.train()"),
         ("training(None, mods=[secaggplus_mod])", "masks every update itself"),
+        (
+            "(app := ClientApp(), app.train(mods=[print, fixedclipping_mod])(print))[0]",
+            "no server adds noise",
+        ),
     ],
 )
 def test_a_flower_app_that_cannot_work_is_refused_at_the_start(client, advice, frameworks_python, capfd):
@@ -192,6 +197,22 @@ def test_a_flower_reply_that_cannot_be_used_is_explained(client, advice, framewo
     with flower_site(client, frameworks_python) as agent:
         agent.give(model)
         assert advice in agent.receive()["message"]
+
+
+def test_a_flower_metric_that_is_a_list_is_not_averaged_into_one_number(frameworks_python, model, capfd):
+    script = """
+        from flwr.app import MetricRecord
+        figures = MetricRecord({"num-examples": 90, "recall": [0.9, 0.7], "single": [0.5]})
+        app = training(lambda content, _: RecordDict({"w": content["arrays"], "m": figures}))
+        wardround.flower.run(app, samples=90)
+    """
+    with Agent.running(FLOWER_APP + textwrap.dedent(script), frameworks_python) as agent:
+        agent.give(model, metrics={"recall": "mean", "single": "mean"})
+        metric = agent.receive()
+        assert (metric["name"], metric["measurement"]) == ("single", {"value": 0.5, "records": 90})
+        agent.update()
+        agent.finish()
+    assert "`recall`, which is a list" in capfd.readouterr().err
 
 
 def flare_site(body: str, python: str, folder: Path) -> Agent:
@@ -230,3 +251,33 @@ def test_what_flare_offers_and_wardround_does_not_is_explained(
     with flare_site(body, frameworks_python, tmp_path) as agent:
         agent.give(model)
         assert advice in agent.receive()["message"]
+
+
+def test_each_round_of_a_flare_script_has_a_new_process_that_loads_before_it_asks(
+    frameworks_python, model, tmp_path
+):
+    body = f"""
+        import multiprocessing, os, numpy as np
+        multiprocessing.set_start_method("spawn")
+        assert not hasattr(np, "kept")
+        np.kept = flare.init()
+        assert flare.system_info()["site_name"] == "site-1"
+        print("loaded", file=open("{tmp_path}/notes", "a"), flush=True)
+        evaluate = flare.evaluate(lambda model=None: 0.5)
+        train = flare.train(lambda model=None: flare.FLModel(params={{"b": model.params["b"] + 1}}))
+        while flare.is_running():
+            assert flare.system_info()["job_id"] == "sepsis"
+            evaluate()
+            train()
+        print("trained", file=open("{tmp_path}/notes", "a"), flush=True)
+    """
+    with flare_site(body, frameworks_python, tmp_path) as agent:
+        for number in range(3):
+            agent.give(model)
+            assert agent.update().tolist() == [1, 0, 0, 0, 0]
+            assert (tmp_path / "notes").read_text().count("loaded") > number
+        assert agent.receive()["kind"] == "ready"
+        assert (tmp_path / "notes").read_text().split() == ["loaded", "trained"] * 3 + ["loaded"]
+        agent.send("finish")
+        assert agent.process.wait(300) == 0
+    assert (tmp_path / "notes").read_text().count("trained") == 3

@@ -3,17 +3,18 @@
     python -m wardround.flare --samples 5000 client.py --epochs 2
 
 FLARE's examples build their optimizer once, before the loop. A crafted model could spoil its state for all
-later rounds, so the script is run anew for each round, like FLARE's `launch_once=False`.
+later rounds, so each round gets a new process, as with FLARE's `launch_once=False`.
 """
 
 from __future__ import annotations
 
 import argparse
-import itertools
+import logging
+import mmap
 import os
 import runpy
 import sys
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any
 
 import nvflare.client.api
@@ -23,6 +24,7 @@ from nvflare.client.in_process.api import InProcessClientAPI
 from nvflare.fuel.data_event.data_bus import DataBus
 
 from ._connect import connect
+from ._link import has_agent
 from ._task import Task
 from ._tensors import to_array
 
@@ -51,47 +53,95 @@ def run(
     if not os.path.isfile(script):
         raise FileNotFoundError(f"there is no script {script}")
     sys.path.insert(0, os.path.dirname(os.path.abspath(script)))
-    tasks = connect(samples=samples)
-    for task in tasks:
-        api = _ClientAPI(task, tasks if launch_once else iter(()), samples, site_name, params)
-        # This is where FLARE's own executor leaves the object that `flare.init()` picks up and remembers.
-        DataBus().put_data(CLIENT_API_KEY, api)
-        nvflare.client.api.context_dict.clear()
-        sys.argv = [script, *arguments]
-        try:
-            runpy.run_path(script, run_name="__main__")
-        except SystemExit as exit:
-            if exit.code:
-                raise
-        if not api.has_sent:
-            raise UnsupportedError(f"{script} ended without calling flare.send() with its new weights")
-        if api.has_seen_the_end and launch_once:
-            return
+    sys.argv = [script, *arguments]
+
+    def play(tasks: Iterator[Task]) -> bool:
+        return _run_script(script, _ClientAPI(tasks, launch_once, samples, site_name, params))
+
+    if launch_once or not has_agent():
+        tasks = connect(samples=samples)
+        while play(tasks):
+            pass
+    else:
+        while _in_new_process(lambda: play(connect(samples=samples))):
+            pass
+
+
+def _run_script(script: str, api: _ClientAPI) -> bool:
+    """Returns whether the study goes on."""
+    # This is where FLARE's own executor leaves the object that `flare.init()` picks up and remembers.
+    DataBus().put_data(CLIENT_API_KEY, api)
+    nvflare.client.api.context_dict.clear()
+    try:
+        runpy.run_path(script, run_name="__main__")
+    except SystemExit as exit:
+        if exit.code:
+            raise
+    if not (api.has_sent or api.is_study_over):
+        raise UnsupportedError(f"{script} ended without calling flare.send() with its new weights")
+    return not api.is_study_over
+
+
+def _in_new_process(work: Callable[[], bool]) -> bool:
+    """Returns what `work` does in a fork. If that fails, this process exits too."""
+    sys.stdout.flush()
+    with mmap.mmap(-1, 1) as result:
+        if (child := os.fork()) == 0:
+            result[0] = work()
+            sys.exit()
+        if status := os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]):
+            sys.exit(status if status > 0 else f"the script was ended by signal {-status}")
+        return bool(result[0])
+
+
+class _Info(dict[str, str]):
+    """The study's name comes with a task. Asking for one says that the script has loaded, so it waits."""
+
+    def __init__(self, api: _ClientAPI, known: Mapping[str, Any]) -> None:
+        super().__init__(known)
+        self._api = api
+
+    def __missing__(self, key: str) -> str:
+        if key != "job_id":
+            raise KeyError(key)
+        return self._api.get_job_id()
+
+    def get(self, key: str, default: Any = None) -> Any:
+        return self[key] if key in self or key == "job_id" else default
 
 
 class _ClientAPI(InProcessClientAPI):  # type: ignore[misc]
     """What the functions in `nvflare.client` call. `flare.init()` accepts only a subclass of this base."""
 
     def __init__(
-        self, task: Task, later_tasks: Iterator[Task], samples: int, site_name: str, params: str | None
+        self, tasks: Iterator[Task], launch_once: bool, samples: int, site_name: str, params: str | None
     ) -> None:
         self.has_sent = False
-        self.has_seen_the_end = False
-        self._tasks = itertools.chain([task], later_tasks)
+        self.is_study_over = False
+        self._tasks = tasks
+        self._launch_once = launch_once
         self._task: Task | None = None
         self._received: FLModel | None = None
-        self._info = {"site_name": site_name, "job_id": task.study}
+        self._info = {"site_name": site_name}
         self._samples = samples
         self._params = params
 
     def init(self, rank: str | None = None, config: object = None) -> None:
         if rank not in (None, "0"):
+            # The agent hears of an error only once the trainer has asked for a task.
+            self.is_running()
             raise UnsupportedError(f"only one process can talk to the agent, and this one has rank {rank}")
 
     def is_running(self) -> bool:
-        self._task = self._task or next(self._tasks, None)
-        self.has_seen_the_end = self._task is None
-        return not self.has_seen_the_end
+        if self._task is None and not self.is_study_over and (self._launch_once or not self.has_sent):
+            self._task = next(self._tasks, None)
+            self.is_study_over = self._task is None
+            if self._task:
+                self._info["job_id"] = self._task.study
+            elif not self.has_sent:
+                # What follows the script's loop could save a network that this process has never trained.
+                raise SystemExit
+        return self._task is not None
 
     def receive(self, timeout: float | None = None) -> FLModel:
         if not self.is_running() or self._task is None:
@@ -114,10 +164,13 @@ class _ClientAPI(InProcessClientAPI):  # type: ignore[misc]
             )
         if model.optimizer_params is not None:
             raise UnsupportedError("optimizer_params cannot be aggregated; only the model's params are")
-        loss = next((model.metrics[key] for key in _LOSSES if key in (model.metrics or {})), None)
+        metrics = model.metrics if isinstance(model.metrics, Mapping) else {}
+        if model.metrics is not None and metrics is not model.metrics:
+            logging.getLogger("wardround").warning("a metric without a name is not sent; return a dictionary")
+        loss = next((metrics[key] for key in _LOSSES if key in metrics), None)
         if loss is not None:
             task.evaluate(loss=loss, records=self._samples)
-        task._pass_on(model.metrics, self._samples)
+        task._pass_on(metrics, self._samples)
         weights = dict(model.params)
         if model.params_type == ParamsType.DIFF:
             # The script may have changed the arrays that it received, so this takes the originals.
@@ -129,12 +182,16 @@ class _ClientAPI(InProcessClientAPI):  # type: ignore[misc]
         self._task = self._received = None
 
     def system_info(self) -> dict[str, str]:
-        return dict(self._info)
+        return _Info(self, self._info)
 
     def get_config(self) -> dict[str, Any]:
-        return {**self._info, "TASK_NAME": "train", "TASK_EXCHANGE": {"train_task_name": "train"}}
+        return _Info(
+            self, {**self._info, "TASK_NAME": "train", "TASK_EXCHANGE": {"train_task_name": "train"}}
+        )
 
     def get_job_id(self) -> str:
+        if "job_id" not in self._info:
+            self.is_running()
         return self._info["job_id"]
 
     def get_site_name(self) -> str:

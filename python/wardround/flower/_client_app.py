@@ -6,8 +6,10 @@ records into which Flower packs `FitIns` and `EvaluateIns`. In both cases its mo
 
 from __future__ import annotations
 
+import functools
+import inspect
 import time
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 from flwr.app import DEFAULT_TTL, Array, ArrayRecord, ConfigRecord, Context, Message, Metadata, RecordDict
@@ -39,7 +41,7 @@ class ClientAppAdapter:
                 "wardround sends no queries and no named actions"
             )
         self._evaluates = options.evaluate and (self._wraps_client_fn or "evaluate.default" in handlers)
-        for name in (getattr(mod, "__name__", "") for mod in self._app._mods):
+        for name in _names_of_mods(self._app):
             if name in _UNSUPPORTED_MODS:
                 raise UnsupportedError(f"remove {name} from the ClientApp's mods: {_UNSUPPORTED_MODS[name]}")
 
@@ -92,6 +94,18 @@ class ClientAppAdapter:
             self._options.submit_list(task, list(weights.values()))
         else:
             task.submit(weights)
+
+
+def _names_of_mods(app: ClientApp) -> Iterator[str]:
+    """Those of `@app.train(mods=...)` are kept only in the closures that Flower wraps around the function."""
+    mods = list(app._mods)
+    for handler in app._registered_funcs.values():
+        while getattr(handler, "__name__", "") == "new_ffn":
+            wrapped = inspect.getclosurevars(handler).nonlocals
+            mods.append(wrapped["_mod"])
+            handler = wrapped["_ffn"]
+    for mod in mods:
+        yield getattr(mod.func if isinstance(mod, functools.partial) else mod, "__name__", "")
 
 
 def _report_loss(task: Task, reply: RecordDict) -> None:

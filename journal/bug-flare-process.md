@@ -1,0 +1,14 @@
+# FLARE scripts failed in every second round, grew, or were killed while they loaded
+
+**Who found it.** Independent tests of the clients (C9, C10), of public bug reports (E6) and of the libraries' behaviour (X6).
+
+**How it showed.** `set_start_method` raised in the script's second run. Each run's records stayed in memory. A script that loaded for longer than the time box was never counted. `@flare.evaluate` gave a `TypeError`.
+
+**The cause.** The adapter asked for a task first, and then ran the script again in the same process.
+
+**The fix.** Each round gets a fork of the adapter, which has imported nothing of the script's. It asks for a task at the script's first `is_running` or `receive`. The process that finds the study over exits there, or the lines after the loop could save an untrained network.
+Forking after the script has loaded would save the loading, but CUDA and OpenMP do not survive a fork. A metric without a name is left out.
+
+**The test** is `test_each_round_of_a_flare_script_has_a_new_process_that_loads_before_it_asks`.
+
+**The cost.** The script imports its libraries in each round, as it does under FLARE, which takes some seconds with PyTorch. A module no longer caches records. `--launch-once` avoids both.
