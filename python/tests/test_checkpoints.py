@@ -107,6 +107,29 @@ def test_model_get_writes_a_new_folder_like_the_original(tmp_path):
     assert list(wardround.load_model("net")) == ["a", "b"]
 
 
+def test_a_folder_like_the_original_keeps_its_modules_and_loads_in_the_versions_type(tmp_path):
+    write_shards()
+    configuration = '{"dtype": "%s", "limit": Infinity, "text": {"torch_dtype" : "%s"}, "name": "bfloat16"}'
+    Path("net/config.json").write_text(configuration % ("bfloat16", "float16"))
+    modules = ["", "1_Pooling", "2_Dense", "3_Normalize"]
+    Path("net/modules.json").write_text(json.dumps([{"path": it} for it in modules]))
+    kept = {"1_Pooling/config.json", "2_Dense/model.safetensors", "additional_chat_templates/tools.jinja"}
+    for name in kept | {"onnx/config.json", "checkpoint-5/model.safetensors"}:
+        Path("net", name).parent.mkdir()
+        Path("net", name).write_text(name)
+    with Scripted(tmp_path) as scripted:
+        scripted.open()
+        scripted.play(1, {"w": np.zeros(1000, np.float32)})
+        scripted.operate("model get --version 1 --out result --like net")
+        assert {str(it.relative_to("result")) for it in Path("result").glob("*/*")} == kept
+        assert all(Path("result", name).read_text() == name for name in kept)
+        assert Path("result/config.json").read_text() == configuration % ("float32", "float32")
+        for paths, complaint in (["", "../other"], "outside its folder"), (["1_Pooling"], "the old weights"):
+            Path("net/modules.json").write_text(json.dumps([{"path": it} for it in paths]))
+            assert complaint in scripted.attempt("model get --kit operator --like net --out x").stderr
+            assert not Path("x").exists()
+
+
 @pytest.mark.parametrize(
     ("changes", "complaint"),
     [
