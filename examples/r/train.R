@@ -19,7 +19,7 @@ send_bytes <- function(bytes) {
 }
 
 send <- function(..., floats = numeric()) {
-  line <- paste0(toJSON(list(...), auto_unbox = TRUE, digits = I(17)), "\n")
+  line <- paste0(toJSON(list(...), auto_unbox = TRUE, digits = I(17), na = "null"), "\n")
   send_bytes(c(charToRaw(line), writeBin(as.double(floats), raw(), size = 4)))
 }
 

@@ -114,3 +114,14 @@ def test_the_example_in_r_learns():
     first, second, *others = wardround.load_model("trial/example.safetensors")["weight"]
     assert min(first, -second) > 1 > max(map(abs, others))
     assert json.loads(Path("trial/example.history.jsonl").read_text().splitlines()[-1])["auroc"] > 0.85
+
+
+def test_an_infinite_loss_costs_the_example_in_r_only_that_figure():
+    os.mkdir("r"), os.chdir("r")
+    subprocess.run(command("init"), check=True)
+    script = (ROOT / "examples/r/train.R").read_text()
+    assert "loss = loss," in script
+    Path("train.R").write_text(script.replace("loss = loss,", "loss = Inf,"))
+    subprocess.run(command("dev -- Rscript train.R {site}"), check=True, timeout=TIMEOUT_S)
+    last = json.loads(Path("trial/example.history.jsonl").read_text().splitlines()[-1])
+    assert last.get("loss") is None and last["auroc"] > 0.85

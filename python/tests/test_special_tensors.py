@@ -13,9 +13,8 @@ from test_privacy import HOSPITAL, SHORT_ROUNDS
 from wardround._ties import find_drifting_tie
 
 
-@pytest.mark.parametrize(("from_version", "expected"), [(1, 0), (2, 1001)])
+@pytest.mark.parametrize(("from_version", "expected"), [(1, 1), (2, 1001)])
 def test_a_restore_undoes_the_local_tensors_too(scripted, from_version, expected):
-    """A site keeps only two files. So it has none for version 1, and goes back to the first model's value."""
     scripted.open("""
         new["w"] += 1e-3 * draw(1000, task.version, site)
         new["own"] += 1000 if task.version == 1 else 1
@@ -214,3 +213,23 @@ def test_a_patients_gradient_of_a_tied_weight_goes_to_the_name_from_which_the_st
     with Agent.running(script) as agent:
         agent.give(tmp_path / "model", privacy={"unit": "patient", "clip": 1.0, "max_samples": 1})
         assert agent.update().tolist() == [-0.75, 0]
+
+
+def test_a_study_whose_local_tensors_are_all_empty_trains(scripted):
+    scripted.open('new["w"] += 1e-3 * draw(1000, task.version, site)')
+    assert scripted.saves(2, {"w": np.zeros(1000, np.float32), "own": np.zeros(0, np.float32)}, local=["own"])
+
+
+def test_a_site_keeps_the_local_tensors_of_the_best_version_and_of_no_deleted_one(scripted):
+    scripted.open("""
+        task.evaluate(loss=0.123456 + abs(task.version - 1), records=100)
+        new["w"] += 1e-3 * draw(1000, task.version, site)
+        new["own"] += 1
+    """)
+    first = {"w": np.zeros(1000, np.float32), "own": np.zeros(1, np.float32)}
+    scripted.play(4, first, local=["own"], best={"metric": "loss"})
+    scripted.run("study sign-keep charter.json --last 2 --root root --out keep.json")
+    scripted.operate("study keep keep.json")
+    scripted.advance(2)
+    files = (scripted.folder / f"{scripted.sites[0]}.state").glob("local-*")
+    assert sorted(wardround.load_model(path)["own"][0] for path in files) == [1, 4, 5, 6]

@@ -8,6 +8,7 @@ mod assignment;
 mod commands;
 mod confined_trainer;
 mod confinement;
+mod left_studies;
 mod model_file;
 mod plain_words;
 mod pretrained;

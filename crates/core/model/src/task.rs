@@ -1,6 +1,7 @@
 //! What a site's trainer is given in a round, and what it gives back.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use wardround_privacy::Privacy;
@@ -16,6 +17,9 @@ pub struct Task {
     pub round: u64,
     /// The round only scores the model. The agent sends the evaluation, and drops all else that the trainer gives it.
     pub is_scoring: bool,
+    /// The counts of samples that give the weight with which the site joined the round. A trainer that has declared another
+    /// gets no task.
+    pub samples: RangeInclusive<u64>,
     /// The whole file, in a view of the tensors that the trainer may change. Those that it leaves out are frozen or pooled.
     pub model: Base,
     /// The names of the tensors in `model` that stay at this site.

@@ -127,6 +127,16 @@ pub struct SiteEvents {
     pub leader: Option<u64>,
     /// In a quick study, what the site would have to download for the invitation among `events`.
     pub model: Option<Enclosed>,
+    /// It comes with an invitation, if the study has local tensors.
+    pub kept_versions: Option<KeptVersions>,
+}
+
+/// The versions whose local tensors a site may need again.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct KeptVersions {
+    /// It is `None` as long as no version has been deleted.
+    pub only: Option<Vec<u64>>,
+    pub best: Option<u64>,
 }
 
 /// The way to an invitation's base version. The site checks it against that version's hash, as it does a download.
@@ -161,6 +171,7 @@ impl SiteEvents {
             charter: Vec::new(),
             leader: None,
             model: None,
+            kept_versions: None,
         }
     }
 }

@@ -14,11 +14,15 @@ use super::misbehaviour::{Misbehaviour, require};
 
 /// An order to train, from an invitation that the site has checked.
 #[derive(Clone, Debug, PartialEq)]
-pub struct TrainJob(Invitation);
+pub struct TrainJob {
+    invitation: Invitation,
+    /// The weight with which the site joined the round.
+    weight: u32,
+}
 
 impl TrainJob {
     pub fn invitation(&self) -> &Invitation {
-        &self.0
+        &self.invitation
     }
 
     /// All that the trainer is told. `model` is the file with the invitation's hash, and `time_left` is what the
@@ -26,14 +30,19 @@ impl TrainJob {
     ///
     /// The invitation names the model only by its hash, so this is where its layout is held to the charter.
     pub fn into_task(self, model: Base, time_left: Option<Duration>) -> Result<Task, Misbehaviour> {
-        let (Self(invitation), layout) = (self, model.layout());
+        let (Self { invitation, weight }, layout) = (self, model.layout());
         require(layout_digest(layout) == invitation.charter.body.layout, Misbehaviour::WrongLayout)?;
         let model = model.only(|tensor| invitation.charter.body.tensors.is_averaged(tensor));
+        let has_joined_with =
+            |samples| invitation.is_scoring || invitation.charter.body.weight_of(samples) == weight;
+        let [least, most] = [0, u64::MAX].map(|end| if has_joined_with(end) { end } else { weight.into() });
+        let samples = least..=most;
         Ok(Task {
             study: invitation.charter.body.name.to_string(),
             version: invitation.base.number,
             round: invitation.round,
             is_scoring: invitation.is_scoring,
+            samples,
             settings_json: invitation.trainer_settings,
             time_left,
             least_time: Duration::from_millis(invitation.charter.body.least_training_ms),
@@ -47,7 +56,7 @@ impl TrainJob {
         })
     }
 
-    pub(super) fn new(invited: &Invited) -> Self {
-        Self(invited.invitation().clone())
+    pub(super) fn new(invited: &Invited, weight: u32) -> Self {
+        Self { invitation: invited.invitation().clone(), weight }
     }
 }

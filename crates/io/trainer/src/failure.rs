@@ -19,6 +19,10 @@ pub enum Failure {
     )]
     Skipped,
     #[error(
+        "the trainer's samples have changed since the site joined this round; the next will have the new weight"
+    )]
+    SamplesChanged,
+    #[error(
         "this study protects single patients, and the trainer did not limit both each patient's gradient and each \
          patient's time; call task.submit_gradients, with this release's Python package"
     )]

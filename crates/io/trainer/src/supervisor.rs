@@ -8,6 +8,7 @@ use std::time::Duration;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::{info, warn};
+use wardround_privacy::Unit;
 
 use crate::Failure;
 use crate::job::{Inbox, Job, StudyOver};
@@ -73,6 +74,8 @@ pub(crate) struct Running {
 enum End {
     StudyOver,
     Unresponsive,
+    /// It has left a task unanswered, and its update for that one could not be told from one for the next.
+    MayAnswerLate,
     Crashed(Failure),
     FailedToStart(Failure),
 }
@@ -145,6 +148,12 @@ impl Supervisor {
                 );
                 return Some(Duration::ZERO);
             }
+            End::MayAnswerLate => {
+                info!(
+                    "replacing the trainer, which skipped a task and does not name the round in its messages"
+                );
+                return Some(Duration::ZERO);
+            }
             End::Crashed(failure) => warn!("{failure}; restarting it in {pause:?}"),
             End::FailedToStart(failure) => {
                 // `wardround dev` recognizes a failure by the field `cause`.
@@ -163,11 +172,12 @@ impl Supervisor {
     async fn use_up(&mut self, mut running: Running) -> End {
         let mut step = self.start(&mut running).await;
         let end = loop {
-            match step {
-                Ok(samples) => self.declared.send_replace(Some(Ok(samples))),
+            let samples = match step {
+                Ok(samples) => samples,
                 Err(end) => break end,
             };
-            step = self.serve(&mut running).await;
+            self.declared.send_replace(Some(Ok(samples)));
+            step = self.serve(&mut running, samples).await;
             self.has_task.send_replace(false);
         };
         if matches!(end, End::StudyOver) {
@@ -204,12 +214,16 @@ impl Supervisor {
     }
 
     /// Takes one job, and returns the samples that the trainer declares when it asks for the next.
-    async fn serve(&mut self, running: &mut Running) -> Result<u64, End> {
+    async fn serve(&mut self, running: &mut Running, samples: u64) -> Result<u64, End> {
         let Job { task, given, reply } = tokio::select! {
             biased;
             exit = running.process.exit() => return Err(End::Crashed(exit)),
             job = self.inbox.next() => job?,
         };
+        if !task.samples.contains(&samples) {
+            let _ = reply.try_send(Err(Failure::SamplesChanged));
+            return Ok(samples);
+        }
         self.has_task.send_replace(true);
         if task.privacy.is_some() {
             self.spared_until = Instant::now() + task.least_time;
@@ -246,6 +260,10 @@ impl Supervisor {
         };
         let (result, next) = match answer {
             Ok(Answer::Given(result)) => (result, None),
+            // With the patient as the unit, a coordinator must not be able to force a restart. See `spared_until`.
+            Ok(Answer::Skipped { .. }) if !running.reader.names_rounds && unit != Some(Unit::Patient) => {
+                (Err(Failure::Skipped), Some(Err(End::MayAnswerLate)))
+            }
             Ok(Answer::Skipped { samples }) => (Err(Failure::Skipped), Some(Ok(samples))),
             Err(failure) => (Err(failure.clone()), Some(Err(End::Crashed(failure)))),
         };
@@ -256,6 +274,11 @@ impl Supervisor {
         // A result that nobody takes lives as long as its channel.
         drop(reply);
         match next {
+            // The task may have been cancelled because the study is ending, and then the script should wind up.
+            Some(Err(End::MayAnswerLate)) => {
+                self.inbox.during(sleep(self.timeout.least_grace)).await?;
+                Err(End::MayAnswerLate)
+            }
             Some(next) => next,
             None => self.between_tasks(running).await,
         }

@@ -110,6 +110,25 @@ async fn all_that_names_another_task_is_refused_and_the_trainer_goes_on() {
 }
 
 #[tokio::test]
+async fn a_late_update_that_names_no_round_is_not_the_answer_to_the_next_task() {
+    let script = r#"
+        if first_life; then next; next; submit $TWO; fi
+        while next; do submit $ONE; done"#;
+    let (mut trainer, _dir) = start(script, HASTY);
+    assert_eq!(update(&mut trainer).await, Err(Failure::Skipped));
+    assert_eq!(update(&mut trainer).await, Ok(vec![1.0]));
+}
+
+#[tokio::test]
+async fn a_trainer_gets_no_task_for_which_the_site_has_given_another_weight() {
+    let (mut trainer, dir) = start("while next; do echo >> tasks; submit $ONE; done", PATIENT);
+    let stale = soon(trainer.train(Task { samples: 1000..=1000, ..task() })).await;
+    assert_eq!(stale.err(), Some(Failure::SamplesChanged));
+    assert_eq!(update(&mut trainer).await, Ok(vec![1.0]));
+    assert_eq!((std::fs::read(dir.path().join("tasks")).unwrap().len(), starts(&dir)), (1, 1));
+}
+
+#[tokio::test]
 async fn a_float64_tensor_keeps_the_digits_that_the_trainer_sends_for_it() {
     let script = r#"
         wide() { say '{"kind":"float64","tensor":"w","values":1}\n'"$1"; }
@@ -137,7 +156,7 @@ async fn a_float64_tensor_keeps_the_digits_that_the_trainer_sends_for_it() {
 #[tokio::test]
 async fn a_trainer_that_asked_twice_does_not_stay_a_task_behind() {
     let script = r#"
-        say '{"kind":"ready","samples":7}\n'
+        say '{"kind":"ready","round":4,"samples":7}\n'
         next; say '{"kind":"update","round":5,"values":1}\n'$TWO'{"kind":"ready","round":5,"samples":7}\n'
         while read -r line; do case $line in *'"round":6'*) say '{"kind":"update","round":6,"values":1}\n'$ONE;; esac; done"#;
     let (mut trainer, _dir) = start(script, PATIENT);
@@ -149,7 +168,7 @@ async fn a_trainer_that_asked_twice_does_not_stay_a_task_behind() {
 #[tokio::test]
 async fn a_task_that_is_skipped_early_is_still_written_whole() {
     let script = r#"
-        say '{"kind":"ready","samples":7}\n{"kind":"ready","samples":7}\n'
+        say '{"kind":"ready","round":4,"samples":7}\n{"kind":"ready","samples":7}\n'
         sleep 0.2; read -r line; bytes=${line##*:}; head -c ${bytes%\}} > large
         read -r line; signal task "$line"; cat > rest"#;
     let (mut trainer, dir) = start(script, PATIENT);
@@ -167,7 +186,7 @@ async fn a_task_that_is_skipped_early_is_still_written_whole() {
 async fn bad_answers_are_named_and_need_no_restart() {
     let script = r#"
         next; submit $NAN
-        next; say '{"kind":"wrong_shape","message":"too wide"}\n'
+        next; say '{"kind":"wrong_shape","round":5,"message":"too wide"}\n'
         next
         next; submit $ONE; next"#;
     let (mut trainer, dir) = start(script, PATIENT);
@@ -376,6 +395,7 @@ fn task() -> Task {
         copied: Vec::new(),
         needs_noted_ties: false,
         is_scoring: false,
+        samples: 7..=7,
     }
 }
 

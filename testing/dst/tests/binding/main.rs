@@ -46,6 +46,11 @@ const HARMLESS: &[&str] = &[
     ".model.File.bytes",
     ".model.File.bytes[]",
     ".model.File.offset",
+    // The state machine never reads these. They say which old local tensors the agent keeps, and never those in use.
+    ".kept_versions",
+    ".kept_versions.best",
+    ".kept_versions.only",
+    ".kept_versions.only[]",
     // These only send the agent to another node, and have it offer its next share key early.
     ".leader",
     ".stepped_aside",

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use wardround_fixtures::{CurrentStudy, zeros};
 use wardround_model::{Trained, Update};
 use wardround_protocol::{
-    CapPermit, Charter, Enclosed, KeepUp, Placement, Restoration, SiteEvent, SiteEvents, Stage, Steering,
+    CapPermit, Charter, Enclosed, KeepUp, KeptVersions, Placement, Restoration, SiteEvent, SiteEvents, Stage,
+    Steering,
 };
 use wardround_secagg::Secrets;
 use wardround_site::machine::{Effect, Input, TrainJob};
@@ -99,6 +100,7 @@ impl Recording {
             // A node lists these only to a site whose own study has not been started.
             first.other_studies.push(("stroke".parse().unwrap(), Default::default()));
             first.charter = vec![1, 2];
+            first.kept_versions = Some(KeptVersions { only: Some(vec![1, 2]), best: Some(1) });
             let bytes = vec![1, 2].into();
             first.model = Some(if number % 2 == 0 {
                 Enclosed::CompactStep(bytes)

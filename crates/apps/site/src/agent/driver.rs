@@ -17,8 +17,8 @@ use wardround_identity::{Approval, Digest, Name, Time, codec};
 use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{
-    Charter, Cursor, KeepUp, Poll, SiteEvent, SiteEvents, SiteMessage, Stage, Withdrawal, WithdrawalCause,
-    Work,
+    Charter, Cursor, KeepUp, KeptVersions, Poll, SiteEvent, SiteEvents, SiteMessage, Stage, Withdrawal,
+    WithdrawalCause, Work,
 };
 use wardround_trainer::Trainer;
 use zeroize::Zeroizing;
@@ -69,6 +69,8 @@ pub(super) struct Driver<T, L> {
     hold: Duration,
     /// When the newest round began, by what the last site events said of its age.
     round_began: Instant,
+    /// What came with the last invitation.
+    kept_versions: KeptVersions,
 }
 
 /// All that the agent keeps on disk.
@@ -141,6 +143,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             trainer_ready: CancellationToken::new(),
             has_told_of_other_studies: false,
             round_began: Instant::now(),
+            kept_versions: KeptVersions::default(),
         }
     }
 
@@ -172,10 +175,14 @@ impl<T: Trainer, L: Link> Driver<T, L> {
                 let age = Duration::from_millis(site_events.round_age_ms.unwrap_or(0));
                 self.round_began = Instant::now().checked_sub(age).unwrap_or_else(Instant::now);
                 self.charter = self.charter.take().or_else(|| site_events.charter_of(self.approval.charter));
+                if let Some(kept) = site_events.kept_versions.take() {
+                    self.kept_versions = kept;
+                }
                 self.check_other_studies(site_events)?;
                 self.check_approval(site_events).await?;
                 self.policy_filter.filter(&site, site_events);
-                if !self.trainer_ready.is_cancelled() && put_off_new_round(&site, site_events) {
+                let may_join = self.trainer_ready.is_cancelled() && self.policy_filter.trains_now();
+                if !may_join && put_off_new_round(&site, site_events) {
                     // A node answers at once for as long as that round lasts.
                     pause = self.hold;
                 }
@@ -321,8 +328,8 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         Ok(ControlFlow::Continue(()))
     }
 
-    /// Until its trainer is ready, a site polls only after `pause`, and as resting unless it is in a round. It would
-    /// otherwise be invited to rounds that it cannot train for.
+    /// Polls after `pause`, which ends early if the trainer becomes ready. Until then a site polls as resting unless it is in
+    /// a round. It would otherwise be invited to rounds that it cannot train for.
     fn poll(&mut self, site: &Site, pause: Duration) {
         let allowed = self.charter.as_ref().filter(|charter| self.policy_filter.allows(charter));
         let poll = Poll {
@@ -338,7 +345,11 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         let evidence = self.evidence.clone();
         let trainer_ready = self.trainer_ready.clone();
         let resting = poll.resting || site.open_round().is_none();
+        let waits_for_hours = trainer_ready.is_cancelled() && !pause.is_zero();
         self.spawn(async move {
+            if waits_for_hours {
+                sleep(pause).await;
+            }
             let without_trainer = async {
                 sleep(pause).await;
                 nodes.site_events(Poll { resting, next_key: None, ..poll }, hold).await
@@ -391,10 +402,11 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             self.nodes.timing.hold(Duration::from_millis(invitation.expected_training_ms), invitation.quorum);
         self.nodes.note_quorum(invitation.quorum);
         let (nodes, training, began) = (self.nodes.clone(), self.training.clone(), self.round_began);
+        let kept = self.kept_versions.clone();
         self.spawn_until(self.round.work_stopped.clone(), async move {
             let mut training = training.lock().await;
             training.begin_round(&nodes, job.invitation(), last_accepted);
-            training.train(&nodes, job, began).await.map(Some)
+            training.train(&nodes, job, kept, began).await.map(Some)
         });
     }
 

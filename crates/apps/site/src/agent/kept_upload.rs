@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tracing::warn;
+use wardround_disk::Disk;
 use wardround_model::Stored;
 use wardround_net::blocking;
 
@@ -35,6 +36,12 @@ pub(super) const FILE: &str = "masked-upload";
 
 /// An upload is kept only if it leaves this many times its own size free, or a few gigabytes.
 const SPARE_UPLOADS: u64 = 50;
+
+/// Empties the file in a state folder that no agent is using.
+pub(super) fn erase(disk: &Disk) -> io::Result<()> {
+    let file = disk.open_file(FILE)?;
+    file.set_len(0).and_then(|()| file.sync())
+}
 
 impl KeptUpload {
     /// Opens the file, and gives it to `take_back`, which says to which round it belongs, if any.

@@ -30,7 +30,7 @@ impl PolicyFilter {
         Self { policy, series, me, approved, refusal: None, is_outside_series: false, was_resting: false }
     }
 
-    /// Drops a forbidden invitation. A round that the site joined within its hours is finished, also after a reboot.
+    /// Drops an invitation to a study that the policy forbids.
     pub fn filter(&mut self, site: &Site, site_events: &mut SiteEvents) {
         site_events.events.retain(|event| {
             let SiteEvent::Invited(invitation) = event else { return true };
@@ -52,8 +52,13 @@ impl PolicyFilter {
                 }
                 return false;
             }
-            self.policy.trains_now() || site.open_round() == Some(invitation.round)
+            true
         });
+    }
+
+    /// Whether the site may join a new round. One that it joined within its hours is finished, also after a reboot.
+    pub fn trains_now(&self) -> bool {
+        self.policy.trains_now()
     }
 
     pub fn allows(&self, charter: &Charter) -> bool {

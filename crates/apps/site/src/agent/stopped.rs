@@ -61,6 +61,30 @@ pub enum Stopped {
     HistoryRewritten { what: String, evidence: PathBuf },
 }
 
+impl Stopped {
+    /// Whether a restart cannot help, so that the site will neither finish its round nor answer an inquest.
+    #[deny(clippy::wildcard_enum_match_arm)]
+    pub(super) fn is_final(&self) -> bool {
+        match self {
+            Self::NotApproved { .. }
+            | Self::NotInSeries(_)
+            | Self::ApprovalWithdrawn(_)
+            | Self::Budget(_)
+            | Self::Policy(_)
+            | Self::UnfitTrainer(_)
+            | Self::ShutOut(_)
+            | Self::HistoryRewritten { .. } => true,
+            Self::NotASite(_)
+            | Self::NoNodes
+            | Self::ApprovalUnreadable(_)
+            | Self::Disk(_)
+            | Self::ForeignState(_)
+            | Self::UnknownFormat(..)
+            | Self::DamagedState(_) => false,
+        }
+    }
+}
+
 impl From<ShutOut> for Stopped {
     fn from(ShutOut(reason): ShutOut) -> Self {
         Self::ShutOut(reason)

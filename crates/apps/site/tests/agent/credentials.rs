@@ -75,3 +75,25 @@ async fn another_roles_kit_is_refused_before_any_request() {
     rig.boot();
     assert!(matches!(rig.exit().await, Err(Stopped::NotASite(Role::Auditor))));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_site_that_has_to_leave_erases_its_upload_and_the_secrets_that_unmask_it() {
+    for is_revoked in [true, false] {
+        let (mut rig, _) = Rig::running().await;
+        rig.upload().await;
+        let secrets = |rig: &Rig| {
+            let upload = std::fs::read(rig.path("masked-upload")).unwrap();
+            (!upload.is_empty(), wardround_site::stored_memory(&rig.path("")).unwrap().has_secrets())
+        };
+        assert_eq!(secrets(&rig), (true, true));
+        if is_revoked {
+            rig.state().refusal = Some(Refusal::Revoked);
+        } else {
+            std::fs::remove_file(rig.kit().join("approved-sepsis")).unwrap();
+            rig.next_round();
+            rig.announce(wardround_protocol::Stage::Keys, [rig.play.invitation()]);
+        }
+        assert!(rig.exit().await.is_err());
+        assert_eq!(secrets(&rig), (false, false));
+    }
+}

@@ -34,6 +34,8 @@ pub struct State {
     pub model: Bytes,
     /// Served to whoever asks for a compact step.
     pub step: Option<Bytes>,
+    /// The versions before this one have been deleted.
+    pub oldest_version: u64,
     pub audit: Vec<String>,
     /// Otherwise words that do not have the signed hash fail the test.
     pub refuses_other_words: bool,
@@ -227,6 +229,7 @@ impl Link for FakeNode {
             charter: Vec::new(),
             leader: None,
             model: None,
+            kept_versions: None,
         })
     }
 
@@ -302,6 +305,9 @@ impl Link for FakeNode {
             let step = self.cluster.state().step.clone().ok_or(Error::Rejected("there is none".into()))?;
             self.cluster.state().bytes_out += step.len();
             return Ok(stream::iter([Ok(step)]).boxed());
+        }
+        if query.version < self.cluster.state().oldest_version {
+            return Err(Error::Rejected("it was deleted".into()));
         }
         let next = |(node, offset): (Self, usize)| async move {
             let rest = node.cluster.state().model.slice(offset..);

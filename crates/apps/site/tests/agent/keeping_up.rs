@@ -92,3 +92,18 @@ async fn a_downlink_that_needs_several_rounds_for_the_model_catches_up_by_steps(
     assert_eq!(rig.script.borrow().model, rig.play.invitation.base.hash);
     assert_eq!(rig.state().bytes_out, model_bytes + step_bytes);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_download_whose_version_is_deleted_goes_over_to_the_newest() {
+    let (mut rig, _) = Rig::running().await;
+    let model_bytes = rig.play.model.bytes().len();
+    rig.state().piece_time = 10 * SECOND;
+    rig.invite().await;
+    rig.until(|state| 2 * state.bytes_out > model_bytes).await;
+    save(&mut rig);
+    rig.state().model = rig.play.model.bytes().clone();
+    rig.state().oldest_version = rig.play.invitation.base.number;
+    rig.invite().await;
+    rig.until(|_| rig.script.borrow().begun == 1).await;
+    assert_eq!(rig.script.borrow().model, rig.play.invitation.base.hash);
+}

@@ -70,3 +70,16 @@ async fn a_site_whose_rules_now_refuse_the_study_still_answers_the_inquest_into_
         assert_eq!(matches!(rig.exit().await, Err(Stopped::Policy(_))), refuses_for_good, "{rules}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_site_outside_its_hours_keeps_asking_for_the_invitation_that_it_has_put_off() {
+    let mut rig = Rig::new();
+    rig.policy = toml::from_str("hours = []").unwrap();
+    rig.announce(Stage::Keys, [rig.play.invitation()]);
+    rig.boot();
+    sleep(60 * SECOND).await;
+    let state = rig.state();
+    assert!(state.messages.is_empty() && (2..200).contains(&state.polls.len()), "{}", state.polls.len());
+    let last = state.polls.iter().rfind(|poll| poll.hold_ms > 0).unwrap();
+    assert!(last.resting && last.after.round < ROUND, "{last:?}");
+}

@@ -228,8 +228,26 @@ async fn an_agent_that_cannot_record_a_charge_sends_nothing() {
     assert!(rig.state().offered.is_none());
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_trainer_has_ten_seconds_to_exit_however_short_the_rounds_are() {
+    let mut play = Play::private(EPSILON, UPLOADS);
+    play.sign_charter(|charter| charter.least_training_ms = 2_000);
+    let mut rig = approved_for(play);
+    rig.script.send_modify(|script| script.takes_to_exit = 9 * SECOND);
+    rig.boot();
+    rig.invite().await;
+    rig.until(|_| rig.script.borrow().begun == 1).await;
+    rig.state().finished = true;
+    rig.exit().await.unwrap();
+    assert!(rig.script.borrow().finished);
+}
+
 fn approved() -> Rig {
-    let rig = Rig::of(Play::private(EPSILON, UPLOADS));
+    approved_for(Play::private(EPSILON, UPLOADS))
+}
+
+fn approved_for(play: Play) -> Rig {
+    let rig = Rig::of(play);
     fs::create_dir_all(rig.kit()).unwrap();
     budget(&rig)
         .add_study(&rig.play.invitation.charter.body.name, rig.play.approved, rig.play.privacy(), 0)

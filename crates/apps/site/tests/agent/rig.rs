@@ -53,6 +53,7 @@ pub struct Script {
     pub begun: usize,
     /// Of the last task.
     pub time_left: Option<Duration>,
+    pub samples: Option<std::ops::RangeInclusive<u64>>,
     /// The hash of the last model that it was given.
     pub model: Digest,
     pub finished: bool,
@@ -261,12 +262,13 @@ impl Trainer for FakeTrainer {
 
     async fn train(&mut self, task: Task) -> Result<Trained, Failure> {
         self.until_free().await;
+        let mut file = vec![0; task.model.file().size() as usize];
+        task.model.file().read_at(0, &mut file).map_err(|error| Failure::Crashed(error.to_string()))?;
         self.0.send_modify(|script| {
             script.busy_until = (!script.takes.is_zero()).then(|| Instant::now() + script.takes);
             script.begun += 1;
             script.time_left = task.time_allowed(Duration::ZERO);
-            let mut file = vec![0; task.model.file().size() as usize];
-            task.model.file().read_at(0, &mut file).unwrap();
+            script.samples = Some(task.samples.clone());
             script.model = Digest::of(&file);
         });
         self.until_free().await;

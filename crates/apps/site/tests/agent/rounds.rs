@@ -225,3 +225,26 @@ async fn a_site_that_cannot_store_its_keys_does_not_send_them() {
     assert!(matches!(rig.exit().await, Err(Stopped::Disk(_))));
     assert_eq!(rig.state().messages, []);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_task_is_only_for_a_trainer_with_the_weight_that_the_site_has_given() {
+    let mut rig = Rig::new();
+    rig.boot();
+    rig.upload().await;
+    assert_eq!(rig.script.borrow().samples, Some(10..=10));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_earlier_releases_folder_is_converted_only_once_a_node_has_answered() {
+    let mut rig = Rig::new();
+    std::fs::create_dir_all(rig.path("")).unwrap();
+    std::fs::write(rig.path("format-2"), "").unwrap();
+    rig.state().nodes.iter_mut().for_each(|node| node.dead = true);
+    rig.boot();
+    tokio::time::sleep(100 * SECOND).await;
+    assert!(rig.path("format-2").exists() && !rig.path("memory").exists());
+
+    rig.state().nodes[1].dead = false;
+    rig.upload().await;
+    assert!(!rig.path("format-2").exists());
+}

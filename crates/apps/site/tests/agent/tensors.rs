@@ -1,5 +1,7 @@
 //! Frozen tensors are downloaded once, and local tensors are neither uploaded nor lost.
 
+use std::os::unix::fs::FileExt;
+
 use wardround_identity::Digest;
 use wardround_model::{DType, Evaluation, Model, Opaque, Optimizer, Tensor, TensorTerms};
 use wardround_protocol::{Version, WithdrawalCause, fixed_part_digest, layout_digest};
@@ -12,16 +14,17 @@ const BASE: usize = 200_000;
 
 /// A study whose frozen `base` lies between the other two tensors until the file is arranged.
 fn rig() -> Rig {
-    rig_with_adapter(DType::F32)
+    rig_with(DType::F32, &["own"])
 }
 
-fn rig_with_adapter(dtype: DType) -> Rig {
+fn rig_with(dtype: DType, local: &[&str]) -> Rig {
     let adapter = Tensor::new("adapter", [ADAPTER], dtype);
     let adapter = (adapter.clone(), vec![0; adapter.byte_len()]);
     let zeros = |name, len| (Tensor::new(name, [len], DType::F32), vec![0; 4 * len]);
     let model = Model::from_tensors([adapter, zeros("base", BASE), zeros("own", 2)]);
-    let mut tensors =
-        TensorTerms { frozen: vec!["base".into()], local: vec!["own".into()], ..TensorTerms::default() };
+    let (frozen, local): (Vec<_>, _) =
+        ["base", "own"].map(String::from).into_iter().partition(|it| !local.contains(&&**it));
+    let mut tensors = TensorTerms { frozen, local, ..TensorTerms::default() };
     let mut play = Play::new();
     play.model = tensors.arrange(model.unwrap());
     let (bytes, layout) = (play.model.bytes().len() as u64, layout_digest(play.model.layout()));
@@ -100,6 +103,22 @@ async fn damaged_frozen_tensors_are_fetched_again_and_mended() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn frozen_tensors_that_are_damaged_while_the_agent_runs_reach_no_trainer() {
+    let mut rig = rig_with(DType::F32, &[]);
+    rig.upload().await;
+    let frozen = std::fs::OpenOptions::new().write(true).open(rig.path("frozen-tensors")).unwrap();
+    frozen.write_all_at(&[1], 3 * BASE as u64).unwrap();
+    save(&mut rig, 1);
+    rig.invite().await;
+    rig.until(|state| withdrew(state, WithdrawalCause::TrainerFailed)).await;
+    assert_eq!(rig.script.borrow().begun, 1);
+
+    rig.next_round();
+    rig.upload().await;
+    assert_eq!(rig.script.borrow().model, rig.play.invitation.base.hash);
+}
+
+#[tokio::test(start_paused = true)]
 async fn local_tensors_move_on_once_for_each_version_and_outlast_a_power_cut() {
     let mut rig = rig();
     rig.upload().await;
@@ -113,7 +132,22 @@ async fn local_tensors_move_on_once_for_each_version_and_outlast_a_power_cut() {
     }
     save(&mut rig, 3);
     rig.upload().await;
-    assert_eq!((stored(&rig, 4), stored(&rig, 8)), (None, Some(3.0 * PLANTED)));
+    assert_eq!((stored(&rig, 4), stored(&rig, 8)), (Some(PLANTED), Some(3.0 * PLANTED)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_local_tensors_reach_no_trainer_and_cost_no_sound_ones() {
+    let mut rig = rig();
+    for _version in 0..2 {
+        rig.upload().await;
+        save(&mut rig, 1);
+    }
+    let mut bytes = std::fs::read(rig.path("local-5.safetensors")).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    std::fs::write(rig.path("local-5.safetensors"), bytes).unwrap();
+    rig.invite().await;
+    rig.until(|state| withdrew(state, WithdrawalCause::TrainerFailed)).await;
+    assert_eq!((stored(&rig, 4), stored(&rig, 6)), (Some(PLANTED), None));
 }
 
 #[tokio::test(start_paused = true)]
@@ -148,7 +182,7 @@ async fn a_site_neither_trains_on_a_version_whose_frozen_tensors_changed_nor_kee
 
 #[tokio::test(start_paused = true)]
 async fn a_signed_model_that_would_average_an_opaque_tensor_never_reaches_the_trainer() {
-    let mut rig = rig_with_adapter(DType::Opaque(Opaque::F4));
+    let mut rig = rig_with(DType::Opaque(Opaque::F4), &["own"]);
     rig.invite().await;
     rig.until(|state| withdrew(state, WithdrawalCause::CoordinatorMisbehaved)).await;
     assert_eq!(rig.script.borrow().model, Digest::default());

@@ -11,7 +11,7 @@ use wardround_protocol::{Charter, runs_of};
 use wardround_site::policy::Policy;
 
 use crate::commands::budget::ChargeArgs;
-use crate::plain_words;
+use crate::{left_studies, plain_words};
 
 #[derive(clap::Args)]
 #[command(
@@ -40,7 +40,7 @@ pub fn run(
 ) -> Result<()> {
     let approvals = Approvals::in_kit(&kit_dir);
     if let Some(study) = study {
-        return withdraw(&approvals, &study, output);
+        return withdraw(&approvals, &study, output).inspect(|()| left_studies::erase_secrets(&kit_dir));
     }
     let kit = Kit::load(&kit_dir)?;
     let signed = read_charter(&charter.expect("clap requires a charter or --withdraw"), &kit)?;

@@ -1,7 +1,7 @@
 //! What each site is told. It is read from the ledger, so no site hears of a step before the log has it.
 
 use wardround_identity::Name;
-use wardround_protocol::{KeepUp, Poll, SiteEvent, SiteEvents, Stage};
+use wardround_protocol::{KeepUp, KeptVersions, Poll, SiteEvent, SiteEvents, Stage};
 
 use super::Study;
 use crate::Roster;
@@ -37,13 +37,26 @@ impl Study {
         };
         let ends_a_round = after.stage != Stage::Ended && (heard.is_none() || cursor.stage == Stage::Ended);
         let voided = round.is_some() && cursor.voidings > after.voidings;
+        let is_invited = matches!(events.first(), Some(SiteEvent::Invited(_)));
+        let kept_versions =
+            (is_invited && !self.charter.body.tensors.local.is_empty()).then(|| self.kept_versions());
         (finished || is_asked || ends_a_round || voided || !events.is_empty()).then_some(SiteEvents {
             cursor,
             events,
             finished,
+            kept_versions,
             pending_questions: Some(pending_questions),
             ..SiteEvents::nothing(cursor)
         })
+    }
+
+    fn kept_versions(&self) -> KeptVersions {
+        let numbers = self.versions.iter().map(|version| version.number);
+        let kept = Vec::from_iter(numbers.filter(|&number| !self.versions.is_deleted(number)));
+        KeptVersions {
+            only: (kept.len() < self.versions.len()).then_some(kept),
+            best: self.best().map(|best| best.version),
+        }
     }
 
     /// Invitations go by turns, so where at least half are invited, a site sits out one round at a time. Two steps are

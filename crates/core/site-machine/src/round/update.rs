@@ -221,7 +221,7 @@ impl Round {
     fn start(&self, turn: &mut Turn) -> State {
         match turn.write_ahead.contribution.clone() {
             None => {
-                turn.effects.push(Effect::Train(TrainJob::new(&self.invited)));
+                turn.effects.push(Effect::Train(TrainJob::new(&self.invited, turn.write_ahead.weight)));
                 State::Training
             }
             Some(Contribution::Masked { upload, size }) => {

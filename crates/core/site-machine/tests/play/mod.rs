@@ -493,6 +493,7 @@ pub fn site_events(cursor: Cursor, events: impl Into<Vec<SiteEvent>>) -> Input {
         round_age_ms: None,
         leader: None,
         model: None,
+        kept_versions: None,
     })
 }
 

@@ -87,6 +87,23 @@ impl Saved {
     }
 }
 
+/// Whether opening the memory would convert the folder.
+pub(super) fn is_of_an_earlier_release(disk: &Disk) -> io::Result<bool> {
+    Ok(disk.has_format() && disk.format(STATE_FORMATS.newest)? < STATE_FORMATS.newest)
+}
+
+/// Overwrites the secrets in a state folder that no agent is using.
+pub(super) fn erase_secrets(disk: &Disk) -> io::Result<()> {
+    let Some(Saved { serial, owner, mut memory }) = disk.read(FILE).ok().and_then(newest) else {
+        return Ok(());
+    };
+    if !memory.has_secrets() {
+        return Ok(());
+    }
+    memory.forget_secrets(owner.study);
+    MemoryFile { file: disk.open_file(FILE)?.into(), owner, serial: Arc::new(serial.into()) }.save(&memory)
+}
+
 impl MemoryFile {
     pub fn open(disk: &Disk, me: &Identity, study: Digest) -> Result<(Self, Memory), Stopped> {
         let format = disk.format(STATE_FORMATS.newest)?;

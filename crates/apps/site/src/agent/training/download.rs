@@ -69,6 +69,9 @@ impl Download {
                 }
                 Err(error) => Err(error),
             };
+            if self.discard_if_damaged().await {
+                continue;
+            }
             let Err(error) = fetched else { return Ok(fetched) };
             self.discard().await;
             if space.storage.skips_writes {
@@ -92,6 +95,17 @@ impl Download {
     /// Forgets and removes all that the site has of the model.
     pub async fn discard(&mut self) {
         self.remove(true).await;
+    }
+
+    /// Returns whether a read has met damage, so that the model must be fetched again.
+    async fn discard_if_damaged(&mut self) -> bool {
+        let Some(way) = &self.way else { return false };
+        let is_damaged = way.lock().await.file.has_met_damage();
+        if is_damaged {
+            warn!("the frozen tensors in the state folder are damaged; fetching them again");
+            self.discard().await;
+        }
+        is_damaged
     }
 
     /// Removes the version's file, once no round will need it.
@@ -196,6 +210,10 @@ impl<'a> Fetching<'a> {
         let mut pieces = match pieces {
             Err(Error::Rejected(_)) if query.compact => {
                 return Ok(self.with_way(Way::end_transfer).await.map(drop));
+            }
+            // The version from which the steps lead on has been deleted.
+            Err(Error::Rejected(_)) if self.way.lock().await.has_steps() => {
+                return Ok(self.with_way(Way::give_up_steps).await.map(drop));
             }
             pieces => pieces?,
         };

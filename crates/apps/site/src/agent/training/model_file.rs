@@ -1,7 +1,7 @@
 //! The site's copy of one version, as far as it has come.
 //!
 //! It has two parts. The *fixed part* holds the header and the frozen tensors, if the study has any. It is the same in every
-//! version, so it is downloaded, stored and hashed once. The rest is in `model-N`, and a compact step changes it in place.
+//! version, so it is downloaded, stored and hashed once, and each later read is checked piece by piece. The rest is in `model-N`, and a compact step changes it in place.
 
 use std::io;
 use std::ops::Range;
@@ -11,6 +11,7 @@ use wardround_identity::Digest;
 use wardround_model::{BaseError, ReadRange, Stored, WriteRange, hash_range};
 use wardround_protocol::Version;
 
+use super::checksums::Checksums;
 use crate::agent::space::{Scratch, Space};
 
 pub struct ModelFile {
@@ -21,7 +22,6 @@ pub struct ModelFile {
     hasher: blake3::Hasher,
     /// That hasher as it was at the end of the fixed part.
     after_fixed_part: Option<blake3::Hasher>,
-    is_fixed_part_synced: bool,
 }
 
 /// The bytes of a [`ModelFile`]. They do not change while a clone exists.
@@ -29,6 +29,8 @@ pub struct ModelFile {
 pub struct Parts {
     fixed_bytes: u64,
     fixed: Arc<Scratch>,
+    /// Set once the fixed part is known to be sound, and has been synced.
+    checksums: Option<Arc<Checksums>>,
     rest: Arc<Scratch>,
 }
 
@@ -54,9 +56,8 @@ impl ModelFile {
             }
             (None, None) => new_rest(&space, version, fixed_bytes)?,
         };
-        let parts = Parts { fixed_bytes, fixed: fixed.into(), rest: rest.into() };
-        let (hasher, after_fixed_part, is_fixed_part_synced) = Default::default();
-        Ok(Self { version, space, parts, hasher, after_fixed_part, is_fixed_part_synced })
+        let parts = Parts { fixed_bytes, fixed: fixed.into(), checksums: None, rest: rest.into() };
+        Ok(Self { version, space, parts, hasher: blake3::Hasher::new(), after_fixed_part: None })
     }
 
     /// Removes every version's file, and the fixed part too if asked.
@@ -82,7 +83,7 @@ impl ModelFile {
     pub fn start_over(&mut self, version: Version) -> io::Result<()> {
         self.parts.fixed = Scratch::in_memory(0)?.into();
         self.parts.fixed = self.space.create_file(FIXED_PART, self.parts.fixed_bytes)?.into();
-        (self.after_fixed_part, self.is_fixed_part_synced) = (None, false);
+        (self.after_fixed_part, self.parts.checksums) = (None, None);
         self.begin(version)
     }
 
@@ -148,14 +149,22 @@ impl ModelFile {
         Ok(hasher.finalize().into())
     }
 
-    /// Makes sure that the fixed part outlasts a power cut.
+    /// Makes sure that the fixed part outlasts a power cut, and that later damage to it is noticed. Call it once the file
+    /// matches its hash.
     pub fn keep_fixed_part(&mut self) -> io::Result<()> {
-        if let Some(file) = self.parts.fixed.file().filter(|_| !self.is_fixed_part_synced) {
-            file.sync()?;
-            self.space.disk.sync_dir()?;
-            self.is_fixed_part_synced = true;
-        }
+        let unkept = self.parts.fixed.file().filter(|_| self.parts.checksums.is_none());
+        let Some((file, hasher)) = unkept.zip(self.after_fixed_part.as_ref()) else { return Ok(()) };
+        file.sync()?;
+        self.space.disk.sync_dir()?;
+        let checksums = Checksums::of(&*self.parts.fixed, hasher.finalize())?;
+        let changed = || io::Error::other("the frozen tensors changed just after they were written");
+        self.parts.checksums = Some(checksums.ok_or_else(changed)?.into());
         Ok(())
+    }
+
+    /// Whether a read of the fixed part has failed its check.
+    pub fn has_met_damage(&self) -> bool {
+        self.parts.checksums.as_ref().is_some_and(|it| it.has_met_damage())
     }
 
     /// Call this before writing. The work of a round that has ended may still be reading, and then keeps the old bytes.
@@ -213,7 +222,10 @@ impl Stored for Parts {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let of_fixed_part = self.fixed_bytes.saturating_sub(offset).min(buffer.len() as u64);
         let (fixed, rest) = buffer.split_at_mut(of_fixed_part as usize);
-        self.fixed.read_at(offset, fixed)?;
+        match &self.checksums {
+            Some(checksums) => checksums.read_at(&*self.fixed, offset, fixed)?,
+            None => self.fixed.read_at(offset, fixed)?,
+        }
         self.rest.read_at(offset.saturating_sub(self.fixed_bytes), rest)
     }
 }

@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tracing::{info, warn};
 use wardround_model::Update;
 use wardround_protocol::privacy::Privacy;
-use wardround_trainer::{Failure, Task, Trained, Trainer};
+use wardround_trainer::{Failure, Task, Timeouts, Trained, Trainer};
 
 use crate::agent::stopped::Stopped;
 use crate::budget::Allowance;
@@ -31,8 +31,6 @@ const TRAINING_SHARE: f64 = 0.9;
 const MARGIN_SHARE: f64 = 0.05;
 /// Several times what it takes to clip, rotate and round one value.
 const TIME_PER_VALUE: Duration = Duration::from_nanos(200);
-/// A trainer gets the least training time to exit, up to this.
-const LONGEST_EXIT: Duration = Duration::from_secs(10);
 
 impl FixedSchedule {
     /// `train` does the site's training. It is cut off if it is late.
@@ -48,7 +46,7 @@ impl FixedSchedule {
         let time = task.time_allowed(Duration::ZERO).unwrap_or_default();
         let margin = time.mul_f64(MARGIN_SHARE);
         let cut_off = (Instant::now() + time).max(self.allow_for(task.least_time)) + margin;
-        self.time_to_exit = Some(task.least_time.min(LONGEST_EXIT));
+        self.time_to_exit = Some(Timeouts::default().wind_up);
         let update = match allowance {
             Allowance::Update => Some(update_or_zeros(train, task, cut_off).await?),
             Allowance::NoiseAlone => {

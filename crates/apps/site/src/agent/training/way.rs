@@ -162,7 +162,8 @@ impl Way {
         self.file.begin(version)
     }
 
-    fn give_up_steps(&mut self) -> io::Result<Taken> {
+    /// Begins the last version's file in place of the steps that lead to it.
+    pub fn give_up_steps(&mut self) -> io::Result<Taken> {
         self.begin_file(self.end()).map(|()| Taken::NoStep)
     }
 

@@ -68,6 +68,7 @@ pub async fn run(Args { kit: kit_dir, state, study, longest_poll, monitor, train
     if let Some(address) = monitor {
         monitor::start(address, vitals.clone(), longest_poll).await?;
     }
+    crate::left_studies::erase_secrets(&kit_dir);
     let approvals = Approvals::in_kit(&kit_dir);
     let work_for = async |study: &Name, series: Option<&Name>, folder: &Path| -> Result<()> {
         let policy = Policy::in_kit(&kit_dir)?;

@@ -1,0 +1,189 @@
+//! The files of a site's local tensors, which exist nowhere else.
+//!
+//! `local-N.safetensors` holds those that go with version N: the result of training on version N - 1. A file stays for as long
+//! as the study keeps a version that it serves, since the study may go back to that version, or choose it as its best.
+
+use std::collections::BTreeSet;
+use std::io;
+
+use serde_json::Value;
+use tracing::warn;
+use wardround_disk::Disk;
+use wardround_model::{Model, with_default_metadata};
+use wardround_protocol::{KeptVersions, Return};
+
+#[derive(Clone)]
+pub struct Files {
+    disk: Disk,
+    returns: Vec<Return>,
+}
+
+/// The key of the tensors' hash in a file's metadata. The files of releases up to 0.4.0 have none.
+const CHECKSUM: &str = "wardround.blake3";
+
+impl Files {
+    pub fn new(disk: Disk, returns: Vec<Return>) -> Self {
+        Self { disk, returns }
+    }
+
+    pub fn numbers(&self) -> io::Result<BTreeSet<u64>> {
+        let number = |name: String| name.strip_prefix("local-")?.strip_suffix(".safetensors")?.parse().ok();
+        Ok(self.disk.list()?.into_iter().filter_map(number).collect())
+    }
+
+    /// The newest of these files that `version` descends from.
+    pub fn serving(&self, version: u64, numbers: &BTreeSet<u64>) -> Option<u64> {
+        numbers.range(..=version).rfind(|&&number| descends_from(version, number, &self.returns)).copied()
+    }
+
+    /// The version that a round made, if this one is a copy of it, and otherwise this one.
+    pub fn trained_as(&self, version: u64) -> u64 {
+        let original =
+            |version, back: &Return| if back.version == version { back.from_version } else { version };
+        self.returns.iter().rev().fold(version, original)
+    }
+
+    pub fn read(&self, number: u64) -> io::Result<Model> {
+        let model = Model::parse(self.disk.read(&file_name(number))?).or(Err(self.damaged(number)))?;
+        let header: Value = serde_json::from_slice(&split(&model).0[size_of::<u64>()..])?;
+        match header["__metadata__"].get(CHECKSUM) {
+            Some(stored) if *stored != checksum(&model) => Err(self.damaged(number)),
+            _ => Ok(model),
+        }
+    }
+
+    pub fn write(&self, number: u64, tensors: &Model) -> io::Result<()> {
+        let (header, data) = split(tensors);
+        let header = with_default_metadata(header, CHECKSUM, &checksum(tensors)).map_err(io::Error::other)?;
+        let header = header.expect("the header is whole");
+        self.disk.write_pieces_atomically(&file_name(number), [Ok(&header[..]), Ok(data)])
+    }
+
+    /// Removes the files that serve no kept version. If the older ones then take more room than is still free, the oldest go
+    /// too. Those for `version` and for the best version always stay.
+    pub fn make_room(&self, version: u64, kept: &KeptVersions) -> io::Result<()> {
+        let numbers = self.numbers()?;
+        let serving = |versions: &[u64]| {
+            BTreeSet::from_iter(versions.iter().filter_map(|&version| self.serving(version, &numbers)))
+        };
+        let needed = serving(&[version, kept.best.unwrap_or(version)]);
+        // A list that lacks the task's version is from an earlier round.
+        let wanted = kept.only.as_deref().filter(|only| only.contains(&version)).map(serving);
+        let (older, surplus): (Vec<u64>, Vec<u64>) = numbers
+            .difference(&needed)
+            .partition(|number| wanted.as_ref().is_none_or(|it| it.contains(number)));
+        surplus.into_iter().try_for_each(|number| self.disk.remove(&file_name(number)))?;
+
+        let Some(&newest) = older.last() else { return Ok(()) };
+        let file_bytes = self.disk.open_file(&file_name(newest))?.len()?;
+        for (removed, &number) in older.iter().enumerate() {
+            if (older.len() - removed) as u64 * file_bytes <= self.disk.free_bytes()? {
+                break;
+            }
+            warn!(
+                version = number,
+                "deleting this version's local tensors, because the state folder is short of room. If the study goes \
+                 back to that version, the site cannot; give the folder more room to prevent that"
+            );
+            self.disk.remove(&file_name(number))?;
+        }
+        Ok(())
+    }
+
+    pub fn damaged(&self, number: u64) -> io::Error {
+        let path = self.disk.path().join(file_name(number));
+        io::Error::other(format!(
+            "{} is damaged; put back a copy, or delete it to go on from earlier values",
+            path.display()
+        ))
+    }
+}
+
+/// Whether `version` is, or was trained from, the version that the file with this `number` was made for.
+fn descends_from(mut version: u64, number: u64, returns: &[Return]) -> bool {
+    for back in returns.iter().rev() {
+        if (number..=version).contains(&back.version) {
+            version = back.from_version;
+        }
+    }
+    number <= version
+}
+
+/// A file's header and its data.
+fn split(model: &Model) -> (&[u8], &[u8]) {
+    let data_bytes: usize = model.tensors().map(|(_, values)| values.len()).sum();
+    model.bytes().split_at(model.bytes().len() - data_bytes)
+}
+
+fn checksum(model: &Model) -> String {
+    let mut hasher = blake3::Hasher::new();
+    model.tensors().for_each(|(_, values)| _ = hasher.update(values));
+    hasher.finalize().to_string()
+}
+
+fn file_name(number: u64) -> String {
+    format!("local-{number}.safetensors")
+}
+
+#[cfg(test)]
+mod tests {
+    use wardround_model::{DType, Tensor};
+
+    use super::*;
+
+    fn returns() -> Vec<Return> {
+        [(4, 1), (7, 5), (9, 3)].map(|(version, from_version)| Return { version, from_version }).into()
+    }
+
+    fn tensors() -> Model {
+        Model::from_tensors(
+            ["a", "b"].map(|name| (Tensor::new(name, [2], DType::U8), [name.as_bytes()[0], 7])),
+        )
+        .unwrap()
+    }
+
+    #[test]
+    fn a_version_descends_from_no_training_that_a_return_has_undone() {
+        let ancestors =
+            |version| Vec::from_iter((1..12).filter(|&it| descends_from(version, it, &returns())));
+        assert_eq!(ancestors(3), [1, 2, 3]);
+        assert_eq!(ancestors(4), [1]);
+        assert_eq!(ancestors(6), [1, 5, 6]);
+        assert_eq!(ancestors(8), [1, 5, 8]);
+        assert_eq!(ancestors(10), [1, 2, 3, 10]);
+    }
+
+    #[test]
+    fn no_flipped_bit_gives_other_values() {
+        let folder = tempfile::tempdir().unwrap();
+        let files = Files::new(Disk::open(&folder).unwrap(), Vec::new());
+        files.write(1, &tensors()).unwrap();
+        let (path, base) = (folder.path().join(file_name(1)), wardround_model::Base::from(tensors()));
+        let sound = std::fs::read(&path).unwrap();
+        for bit in 0..8 * sound.len() {
+            let mut bytes = sound.clone();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            std::fs::write(&path, bytes).unwrap();
+            if let Some(used) = files.read(1).ok().and_then(|read| base.clone().with_tensors_of(&read)) {
+                assert!(used.load().unwrap().bytes() == tensors().bytes(), "bit {bit}");
+            }
+        }
+        std::fs::write(&path, tensors().bytes()).unwrap();
+        assert!(files.read(1).is_ok(), "an earlier release's file has no checksum");
+    }
+
+    #[test]
+    fn a_file_stays_while_it_serves_a_kept_version() {
+        let folder = tempfile::tempdir().unwrap();
+        let files = Files::new(Disk::open(&folder).unwrap(), returns());
+        let all = BTreeSet::from([1, 2, 3, 5, 6, 8, 10]);
+        all.iter().for_each(|&number| files.write(number, &tensors()).unwrap());
+        let left = |only: Option<Vec<u64>>| {
+            files.make_room(11, &KeptVersions { only, best: Some(6) }).unwrap();
+            files.numbers().unwrap()
+        };
+        assert_eq!(left(None), all);
+        assert_eq!(left(Some(vec![9, 10])), all, "that list is out of date");
+        assert_eq!(left(Some(vec![0, 7, 9, 11])), [3, 5, 6, 10].into());
+    }
+}
