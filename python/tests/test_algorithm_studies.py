@@ -5,6 +5,7 @@ import pytest
 
 import wardround
 from alliance import SITES, SMALLEST_STUDY
+from known_issue import known_issue, promise
 from pooled import run
 from wardround.algorithms import regression, scaffold, table_one
 
@@ -102,3 +103,11 @@ def test_a_second_study_of_one_shape_starts_if_it_has_other_columns_or_accepts_t
         assert start(f"{kind}-b", terms(["age", "bmi"])).returncode == 0
         assert "same_model" in start(f"{kind}-c", terms(["age", "sex"])).stderr
         assert start(f"{kind}-d", terms(["age", "sex"]) | {"accepted_risks": ["same_model"]}).returncode == 0
+
+
+@known_issue("sums-show-patients")
+def test_a_named_sum_does_not_show_a_count_below_the_least_cell():
+    lines = "for task in wardround.connect(samples=1): task.add(deaths=data); task.submit()"
+    keys = {"train": False, "rounds": 1, "sums": {"deaths": {"limit": 100}}, "disclosure": {"least_cell": 5}}
+    deaths = run(lines, [0, 1, 0], keys).pooled["deaths"]
+    promise(deaths != 1, "every reader sees that one patient died")

@@ -1,5 +1,8 @@
 """A trainer's mistake gets the right result or a clear error, and is never accepted in silence."""
 
+import json
+
+import numpy as np
 import pytest
 
 from agent import Agent
@@ -87,4 +90,25 @@ def test_the_missing_values_of_pandas_are_missing_and_times_are_refused(model):
         assert agent.receive()["measurement"] == {"value": 2, "records": 2, "variance": 1}
         assert agent.receive()["floats"].tolist() == [0.75, 0.25]
         agent.update()
+        agent.finish()
+
+
+@pytest.mark.parametrize("pool", ["pool.ThreadPool", "get_context('fork').Pool", "get_context('spawn').Pool"])
+def test_what_threads_and_child_processes_add_is_in_the_sites_sums(model, pool):
+    script = f"""
+        import multiprocessing.pool, pytest
+        for task in wardround.connect(samples=1):
+            with multiprocessing.{pool}(4) as workers:
+                task.add(total=np.ones(50_000))
+                workers.map(task.add, [{{"total": np.ones(50_000)}}] * 200, chunksize=10)
+                workers.apply(task.submit)
+            with pytest.raises(RuntimeError, match="submit"):
+                task.add(total=np.ones(50_000))
+    """
+    with Agent.running(script) as agent:
+        for _ in range(2):
+            agent.give(model, sums={"total": {"shape": [50_000], "limit": 1e6}})
+            assert json.loads(agent.stream.readline())["kind"] == "sum"
+            assert set(np.frombuffer(agent.stream.read(8 * 50_000))) == {201}
+            agent.update()
         agent.finish()

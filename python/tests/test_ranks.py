@@ -123,6 +123,19 @@ def test_a_figure_that_covers_only_part_of_the_site_is_left_out(
     assert advice in capfd.readouterr().err
 
 
+def test_a_child_of_rank_0_does_not_send_one_shards_figures_as_the_sites(model):
+    script = """
+        for task in wardround.connect(samples=1, sharded=True):
+            task.report(alarms=5)
+            if rank == 0:
+                with multiprocessing.Pool(1) as pool:
+                    pool.apply(task.submit, [moved(task)])
+    """
+    with ranks(script) as agent:
+        agent.give(model, metrics={"alarms": "sum"})
+        assert "in the process that runs the loop" in agent.receive()["message"]
+
+
 def test_ranks_that_declare_different_samples_are_told_about_shards(model):
     with ranks("for task in wardround.connect(samples=10 + rank): barrier()") as agent:
         [refusal] = [it for it in map(json.loads, agent.stream) if it["kind"] != "ready"]

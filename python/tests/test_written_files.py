@@ -11,6 +11,7 @@ import pytest
 
 import wardround
 from wardround import export
+from wardround._file import read
 from wardround.algorithms import trees
 
 WRITERS = {
@@ -85,3 +86,17 @@ def test_an_export_passes_over_what_is_said_about_a_shown_sites_figures(framewor
     subprocess.run(words, input=row, text=True, check=True)
     [events] = Path("runs").iterdir()
     assert b"by_site/a/loss" in events.read_bytes() and b"provenance" not in events.read_bytes()
+
+
+def test_an_export_gives_figures_to_the_version_that_was_evaluated():
+    after_restore = {"version": 1_800_000_000_000_004, "loss": 0.5, "provenance": {"evaluated_version": 3}}
+    assert list(export._points([after_restore])) == [("loss", 0.5, 3)]
+
+
+def test_a_model_that_is_loaded_and_saved_keeps_the_ties_that_still_hold():
+    first, second = np.arange(4.0), np.arange(5.0)
+    wardround.save_model({"a": first, "b": first, "c": second, "d": second}, "m")
+    loaded = wardround.load_model("m")
+    loaded["d"] += 1
+    wardround.save_model(loaded, "m")
+    assert read("m").ties == {"b": "a"}

@@ -75,8 +75,8 @@ def _tasks(study: dict[str, Any], first: Model, rounds: int, samples: int) -> It
             privacy=_privacy(study),
             metrics=from_study_file(study.get("metrics", {})),
             samples=samples,
+            sums={name: {"shape": []} | it for name, it in study.get("sums", {}).items()},
         )
-        task.sums = {name: {"shape": []} | it for name, it in study.get("sums", {}).items()}
         task.pooled = deepcopy(pooled)
         yield task
         if task.sums and not task._open:
@@ -87,12 +87,13 @@ def _tasks(study: dict[str, Any], first: Model, rounds: int, samples: int) -> It
 
 
 def _own_sums(task: Task) -> Pooled:
+    added = {name: part.copy() for name, part in task._added.take().items()}
     for name, terms in task.sums.items():
-        if name not in task._added:
+        if name not in added:
             raise ValueError(f"nothing was added to the sum `{name}`; call task.add before task.submit")
-        if not np.abs(task._added[name]).max() <= terms["limit"]:
+        if not np.abs(added[name]).max() <= terms["limit"]:
             raise ValueError(f"the sum `{name}` has NaN or a value beyond its limit of {terms['limit']:g}")
-    return Pooled(task._added, sites=1)
+    return Pooled(added, sites=1)
 
 
 def _frozen(study: dict[str, Any], model: Model) -> frozenset[str]:

@@ -66,9 +66,9 @@ def _next_task(source: _Source, samples: int, sharded: bool) -> Task | None:
     if privacy and privacy.unit == "patient":
         flush_subnormals()
     study, version, round = message["study"], message["version"], message["round"]
-    metrics = from_agent(message.get("metrics", {}))
-    task = Task(turn, model, study, version, round, settings, deadline, privacy, metrics, samples)
-    task.sums, task.pooled = message.get("sums", {}), pooled_from(model.pooled)
+    metrics, sums = from_agent(message.get("metrics", {})), message.get("sums", {})
+    task = Task(turn, model, study, version, round, settings, deadline, privacy, metrics, samples, sums)
+    task.pooled = pooled_from(model.pooled)
     task.scoring = message.get("scoring", False)
     task._copied = message.get("copied", ())
     return task

@@ -27,8 +27,10 @@ def load_model(path: str | os.PathLike[str]) -> Weights:
     """Reads a safetensors file, such as one from `wardround model get`, or a Hugging Face folder or index.
 
     bfloat16 tensors come as float32, and floats of 8 bits or fewer as raw bytes that remember their type.
+    Tied tensors come as copies. If you pass the result to `save_model`, those that are still equal stay tied.
     """
-    return read(path).copy()
+    model = read(path)
+    return _Loaded(model.copy(), model.ties) if model.ties else model.copy()
 
 
 def load_sums(path: str | os.PathLike[str]) -> Pooled | None:
@@ -49,9 +51,10 @@ def save_model(weights: Mapping[str, Any], path: str | os.PathLike[str]) -> None
             f"the model is a {type(weights).__name__}; pass its tensors by name, such as net.state_dict()"
         )
     # Each tensor is fetched once, since a mapping may read it from a file.
+    earlier_ties = weights.ties if isinstance(weights, _Loaded) else {}
     weights = dict(weights.items())
     header: dict[str, Any] = {"__metadata__": {_ORDER: json.dumps(list(weights))}}
-    if ties := find_ties(weights):
+    if ties := find_ties(weights | {copy: weights[it] for copy, it in _still_tied(weights, earlier_ties)}):
         header["__metadata__"][_TIES] = json.dumps(ties)
     stored = {name: _store(name, value) for name, value in weights.items()}
     if not any(array.size for *_, array in stored.values()):
@@ -69,6 +72,22 @@ def save_model(weights: Mapping[str, Any], path: str | os.PathLike[str]) -> None
         file.write(len(text).to_bytes(8, "little") + text)
         for name in names:
             file.write(stored[name][-1].tobytes())
+
+
+class _Loaded(Weights):
+    """A file's tensors. Tied ones do not share memory, or a change to each in place would count twice."""
+
+    def __init__(self, tensors: Weights, ties: Mapping[str, str]) -> None:
+        super().__init__(tensors)
+        self.ties = ties
+
+
+def _still_tied(weights: Mapping[str, Any], ties: Mapping[str, str]) -> list[tuple[str, str]]:
+    def are_equal(*names: str) -> bool:
+        first, second = (to_array(weights[name]) for name in names)
+        return first.dtype == second.dtype and np.array_equal(first, second)
+
+    return [pair for pair in ties.items() if weights.keys() >= set(pair) and are_equal(*pair)]
 
 
 class Backing(Protocol):

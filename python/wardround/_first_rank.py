@@ -98,7 +98,8 @@ class FirstRank:
         with self._changed:
             self._round, self._is_finished = _Round(*given) if given else None, not given
             self._hand_out()
-        return (given[0], _FirstTurn(self, given[1], self._ranks[0].figures)) if given else None
+            has_shards = sharded and len(self._ranks) > 1
+        return (given[0], _FirstTurn(self, given[1], self._ranks[0].figures, has_shards)) if given else None
 
     def send_exception(self, message: str) -> None:
         self._fail(message)
@@ -263,8 +264,8 @@ class _FirstTurn:
 
     sends_weights = True
 
-    def __init__(self, first: FirstRank | None, turn: Turn, figures: list[Message]) -> None:
-        self._first, self._turn, self._figures = first, turn, figures
+    def __init__(self, first: FirstRank | None, turn: Turn, figures: list[Message], has_shards: bool) -> None:
+        self._first, self._turn, self._figures, self._has_shards = first, turn, figures, has_shards
 
     @property
     def has_ranks(self) -> bool:
@@ -275,8 +276,12 @@ class _FirstTurn:
             with first._changed:
                 if self._current():
                     return first._take(first._ranks[0], Message(kind, payload, fields))
-        if kind == "sum" and not self.has_news():
-            raise RuntimeError("with several ranks, submit named sums in the process that runs the loop")
+        # Only the loop's own process has the other ranks' parts.
+        if (kind == "sum" or self._has_shards) and not self.has_news():
+            raise RuntimeError(
+                "with several ranks, report and submit in the process that runs the loop, "
+                "so that the ranks' figures and named sums can be pooled"
+            )
         for figure in self._figures if kind == "update" else ():
             self._turn.send(figure.kind, *figure.payload, **figure.fields)
         if kind != "sketch":
@@ -298,7 +303,7 @@ class _FirstTurn:
         return first if is_current else None
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _FirstTurn, (None, self._turn, self._figures)
+        return _FirstTurn, (None, self._turn, self._figures, self._has_shards)
 
 
 def _drained(arrays: deque[NDArray[Any]]) -> Iterator[NDArray[Any]]:

@@ -28,7 +28,7 @@ class Turns:
 
     def __init__(self, link: Link) -> None:
         self._link = link
-        self._record = _Record(_nameless_file())
+        self._record = _Record(nameless_file())
         self._record.write(0, _Phase.ANSWERED)
         self._round: int | None = None
 
@@ -142,7 +142,7 @@ class _Record:
         return _received_record, (multiprocessing.reduction.DupFd(self._file),)
 
 
-def _nameless_file() -> int:
+def nameless_file() -> int:
     # Some builds of Python, such as those of conda, lack this call.
     with contextlib.suppress(AttributeError, OSError):
         return os.memfd_create("wardround-turn")

@@ -37,7 +37,10 @@ def update(model: Model, new: object, *, partial: bool) -> list[Steps]:
     if unknown := new.keys() - model.tensors.keys() - aliases(model.tensors, new).keys():
         problems.append(f"the model has no {_some(unknown)}")
     if (missing := old.keys() - new.keys()) and not partial:
-        problems.append(f"they lack {_some(missing)} (partial=True keeps absent tensors as they were)")
+        problems.append(
+            f"they lack {_some(missing)} (partial=True keeps absent tensors as they were, and a study "
+            "can list those that no network has as `frozen`)"
+        )
     frozen = model.frozen & new.keys()
     if changed := [name for name in frozen if _has_changed(model, name, new[name])]:
         problems.append(

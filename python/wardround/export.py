@@ -4,8 +4,7 @@
     wardround metrics --kit KIT --json | python -m wardround.export - --tensorboard runs/sepsis
 
 The functions take the same rows, such as the `history` that `wardround.simulate` returns. A round evaluates
-the version that it started from, so the step of a row's figures is its version less 1, or its
-`scored_version`.
+the version that it started from, so the step of a row's figures is its `evaluated_version`.
 """
 
 from __future__ import annotations
@@ -105,6 +104,9 @@ def _cells(value: Any, name: str = "") -> Iterator[tuple[str, Any]]:
 def _points(history: History) -> Iterator[tuple[str, float, int]]:
     for row in history:
         step = row["scored_version"] if row["version"] is None else row["version"] - 1
+        # The number jumps after a restore from a backup.
+        if "evaluated_version" in (row.get("provenance") or {}):
+            step = row["provenance"]["evaluated_version"]
         for name, value in _cells(row):
             is_about_figures = re.match(r"(by_site/[^/]+/)?provenance/", name)
             if name not in ("study", "version", "scored_version") and not is_about_figures:

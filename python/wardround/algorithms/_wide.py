@@ -6,6 +6,7 @@ are not rounded. So a value is sent as three whole numbers, which are its digits
 
 from __future__ import annotations
 
+import hashlib
 from typing import Any
 
 import numpy as np
@@ -33,7 +34,9 @@ def split(values: ArrayLike) -> Floats:
             "have all sites divide the columns with the largest values by the same number"
         )
     # Without this noise, the lowest digits of a total would be those of the smallest site alone.
-    noise = np.spacing(exact) * np.random.default_rng().uniform(-0.5, 0.5, exact.shape)
+    # It follows from the values, so that ranks with the same records add the same.
+    random = np.random.default_rng(list(hashlib.sha256(exact.tobytes()).digest()))
+    noise = np.spacing(exact) * random.uniform(-0.5, 0.5, exact.shape)
     return _digits(exact) + _digits(noise)
 
 

@@ -1,0 +1,14 @@
+# `task.add` lost the batches of threads and child processes
+
+**Who found it.** An independent test of the clients (G9, G8).
+
+**How it showed.** Four threads added 60,000, and the saved totals were 27,750 to 49,650. What forked workers added was never sent. With shards, a child of rank 0 sent that rank's figures as the whole site's.
+
+**The cause.** A task added to a dictionary of its own, with no lock, and a child had a copy of it. A child of rank 0 does not have the other ranks' figures.
+
+**The fix.** A task's sums are in a file without a name, under a lock for threads and for processes. Adding after any of them has submitted is an error. With shards, a child that reports or submits gets an error, as it did in the other ranks.
+Two threads that first read `task.weights` together also get the same arrays now, which Python 3.12 had stopped ensuring.
+
+**The tests** are `test_what_threads_and_child_processes_add_is_in_the_sites_sums` and `test_a_child_of_rank_0_does_not_send_one_shards_figures_as_the_sites`.
+
+**The cost** is two more copies of a sum in each call.
