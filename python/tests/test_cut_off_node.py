@@ -108,3 +108,17 @@ def test_a_node_that_is_cut_off_tells_no_agent_that_a_reopened_study_has_ended(m
     mishaps.thaw(2)
     mishaps.finish()
     assert 2 in mishaps.versions()
+
+
+@pytest.mark.parametrize("form", ["an old release's ordinary file", "a damaged trailer"])
+def test_a_model_whose_bytes_are_whole_is_rescued(cut_off, tmp_path, form):
+    model = (cut_off.folder / "first").read_bytes()
+    stored = next(
+        it for it in (cut_off.folder / "data-3/models").iterdir() if it.read_bytes().startswith(model)
+    )
+    (tmp_path / "models").mkdir()
+    (tmp_path / "models" / stored.name).write_bytes(
+        model if "old" in form else stored.read_bytes()[:-1] + b"?"
+    )
+    cut_off.run(f"model rescue --data {tmp_path} --hash {stored.name} --out {tmp_path}/rescued")
+    assert (tmp_path / "rescued").read_bytes() == model

@@ -3,6 +3,7 @@
 //! An object shares chunks with at most one other, its *origin*, whose file holds all of its own. So no chain of versions
 //! can form, and a kept object keeps at most one removed one on the disk.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
@@ -12,6 +13,8 @@ use wardround_identity::Digest;
 use crate::chunking::Chunking;
 use crate::error::{Error, Result};
 use crate::file::{ChunkFile, Trailer};
+use crate::manifest::Manifest;
+use crate::sketch::Sketch;
 
 #[derive(Debug)]
 pub struct Catalogue {
@@ -25,6 +28,8 @@ pub struct Catalogue {
     pub doubtful: BTreeSet<String>,
     /// The objects of several chunks, with the newest last. A new object looks for its base among them.
     bases: Vec<(Digest, Chunking)>,
+    /// Those of the objects and origins that a new object has been compared with.
+    sketches: BTreeMap<Digest, Sketch>,
     /// The objects that an unreadable file may need, each with its file's length if that is known.
     possible_origins: BTreeMap<Digest, Option<u64>>,
     /// Whether a power cut could still undo a change of names on which sharing or deleting would rely.
@@ -50,14 +55,25 @@ enum Needs {
 
 /// How many origins a new object is compared with.
 const MOST_BASES: usize = 3;
+/// A difference between two values of [`Sketch::likeness`] that is worth another origin.
+const MUCH_CLOSER: usize = 3;
 
 impl Catalogue {
     pub fn read(disk: Disk) -> Result<Self> {
         let names = disk.list()?;
-        let (files, durable, promoted, doubtful, bases, possible_origins, has_unsynced_change) =
+        let (files, durable, promoted, doubtful, bases, sketches, possible_origins, has_unsynced_change) =
             Default::default();
-        let mut catalogue =
-            Self { disk, files, durable, promoted, doubtful, bases, possible_origins, has_unsynced_change };
+        let mut catalogue = Self {
+            disk,
+            files,
+            durable,
+            promoted,
+            doubtful,
+            bases,
+            sketches,
+            possible_origins,
+            has_unsynced_change,
+        };
         for name in names.iter().filter_map(|name| FileName::parse(name)) {
             catalogue.take_in(name);
         }
@@ -94,12 +110,40 @@ impl Catalogue {
         }
     }
 
-    /// The newest objects of this chunking that have different origins.
-    pub fn likely_bases(&self, chunking: Chunking) -> Vec<Digest> {
-        let mut origins = BTreeSet::new();
-        let alike = self.bases.iter().rev().filter(|(_, theirs)| *theirs == chunking).map(|(hash, _)| *hash);
-        let is_new = |base: &Digest| self.origin_for(*base).is_some_and(|origin| origins.insert(origin));
-        alike.filter(is_new).take(MOST_BASES).collect()
+    pub fn newest_like(&self, chunking: Chunking) -> Option<Digest> {
+        self.alike(chunking).next().map(|(base, _)| base)
+    }
+
+    /// The objects whose different origins are most like a new object.
+    ///
+    /// There are none if some object is much more like it than any origin is. The two then have a part in common which
+    /// no origin holds, such as further frozen tensors. The new object must become an origin, so that later ones share it.
+    pub fn likely_bases(&mut self, manifest: &Manifest) -> Vec<Digest> {
+        let chunking = manifest.chunking();
+        let new = Sketch::of(chunking, |chunk| manifest.chunks().get(chunk).copied());
+        let (mut origins, mut ranked, mut closest) = (BTreeSet::new(), Vec::new(), 0);
+        let others =
+            self.alike(chunking).filter(|(base, origin)| ![*base, *origin].contains(&manifest.hash()));
+        for (base, origin) in Vec::from_iter(others) {
+            closest = closest.max(self.sketch_of(base, chunking).likeness(&new));
+            if origins.insert(origin) {
+                ranked.push((self.sketch_of(origin, chunking).likeness(&new), base));
+            }
+        }
+        ranked.sort_by_key(|(likeness, _)| Reverse(*likeness));
+        let is_outdone = ranked.first().is_some_and(|(best, _)| closest >= best + MUCH_CLOSER);
+        ranked.into_iter().map(|(_, base)| base).take(if is_outdone { 0 } else { MOST_BASES }).collect()
+    }
+
+    /// Makes an origin an object again, for a draft that has its very bytes. It returns false if the origin is not there.
+    pub fn revive(&mut self, draft: &FileName, hash: Digest, chunking: Chunking) -> Result<bool> {
+        match (self.files.get(&FileName::Object(hash)), self.files.contains_key(&FileName::Shared(hash))) {
+            (Some(Needs::Nothing), false) => {}
+            (None, true) => self.rename(&FileName::Shared(hash), FileName::Object(hash), Needs::Nothing)?,
+            _ => return Ok(false),
+        }
+        self.note_promotion(draft, hash, chunking);
+        Ok(true)
     }
 
     /// Keeps the origin that a draft's trailer names for as long as that draft exists.
@@ -125,9 +169,7 @@ impl Catalogue {
         }
         self.has_unsynced_change |= self.files.contains_key(&FileName::Object(hash));
         self.rename(draft, FileName::Object(hash), Needs::of(trailer))?;
-        self.bases.retain(|(base, _)| *base != hash);
-        self.note_base(hash, trailer.chunking);
-        self.promoted.insert((hash, draft.clone()));
+        self.note_promotion(draft, hash, trailer.chunking);
         Ok(true)
     }
 
@@ -215,6 +257,28 @@ impl Catalogue {
         })
     }
 
+    /// The durable objects of this chunking, the newest first, each with its origin.
+    fn alike(&self, chunking: Chunking) -> impl Iterator<Item = (Digest, Digest)> {
+        let alike = self.bases.iter().rev().filter(move |(_, theirs)| *theirs == chunking);
+        alike.filter_map(|&(base, _)| Some((base, self.origin_for(base)?)))
+    }
+
+    /// A file that cannot be read is like no other.
+    fn sketch_of(&mut self, hash: Digest, chunking: Chunking) -> Sketch {
+        if !self.sketches.contains_key(&hash)
+            && let Some(Ok(slots)) = self.open_origin(hash).map(|file| file?.slots(chunking))
+        {
+            self.sketches.insert(hash, Sketch::of(chunking, |chunk| Some(slots[chunk]?.hash)));
+        }
+        self.sketches.get(&hash).copied().unwrap_or_default()
+    }
+
+    fn note_promotion(&mut self, draft: &FileName, hash: Digest, chunking: Chunking) {
+        self.bases.retain(|(base, _)| *base != hash);
+        self.note_base(hash, chunking);
+        self.promoted.insert((hash, draft.clone()));
+    }
+
     fn note_base(&mut self, hash: Digest, chunking: Chunking) {
         if chunking.chunks() > 1 {
             self.bases.push((hash, chunking));
@@ -239,6 +303,9 @@ impl Catalogue {
     fn unlink(&mut self, name: &FileName) -> Result<()> {
         self.disk.remove(&name.to_string())?;
         self.files.remove(name);
+        if let FileName::Object(hash) | FileName::Shared(hash) = name {
+            self.sketches.remove(hash);
+        }
         Ok(())
     }
 }
@@ -250,7 +317,7 @@ impl Needs {
 }
 
 impl FileName {
-    fn parse(name: &str) -> Option<Self> {
+    pub fn parse(name: &str) -> Option<Self> {
         match name.rsplit_once('.') {
             None => name.parse().ok().map(Self::Object),
             Some((hash, "shared")) => hash.parse().ok().map(Self::Shared),

@@ -71,7 +71,13 @@ impl Chunking {
         self.len - if self.is_worth_sharing(shared) { self.bytes_of(shared).start } else { 0 }
     }
 
-    pub(crate) fn is_worth_sharing(self, chunks: usize) -> bool {
+    /// The last chunk of the shortest beginning that is worth sharing.
+    pub(crate) fn last_of_least_share(self) -> usize {
+        self.chunks().div_ceil(LEAST_SHARE) - 1
+    }
+
+    /// Whether so many of its chunks are enough to share.
+    pub fn is_worth_sharing(self, chunks: usize) -> bool {
         chunks.saturating_mul(LEAST_SHARE) >= self.chunks()
     }
 

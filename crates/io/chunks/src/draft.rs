@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
+use wardround_disk::Fault;
 use wardround_identity::Digest;
 use wardround_planted::{Bug, is_planted};
 
@@ -15,6 +16,7 @@ use crate::error::{Error, Result};
 use crate::file::{ChunkFile, Place, Slot, Trailer};
 use crate::manifest::Manifest;
 use crate::object::Object;
+use crate::room::check_room;
 
 /// Nothing in a draft is promised to outlast a power cut. Dropping it keeps its chunks for the next draft of that name.
 #[derive(Debug)]
@@ -29,7 +31,7 @@ pub struct Draft {
     writing: Mutex<()>,
     /// Linux reports a failed sync only once, and goes on serving the lost bytes from its cache. The lock is held during a
     /// sync, so that no other can succeed before the failure is noted.
-    has_failed_sync: Mutex<bool>,
+    failed_sync: Mutex<Option<Fault>>,
 }
 
 /// The sole right to write the draft of this name.
@@ -130,17 +132,17 @@ impl Draft {
     /// Makes the object durable, under the hash of its bytes. It replaces any stored copy, which may be damaged.
     pub fn finish(self) -> Result<Object> {
         let hash = self.hash()?;
+        if self.revive_origin(hash)? {
+            self.confirm(hash)?;
+            self.lease.catalogue.lock().remove_draft(&self.lease.name)?;
+            return Ok(self.origin.expect("it was revived"));
+        }
         while !self.take_name(hash)? {
             self.stop_sharing()?;
         }
-        let disk = self.lease.catalogue.lock().disk.clone();
-        disk.sync_dir()?;
-        let slots = self.slots()?;
-        let mut catalogue = self.lease.catalogue.lock();
-        catalogue.confirm(self.lease.file_name(), hash);
-        catalogue.sweep()?;
-        let mut file = self.file;
-        file.path = disk.path().join(FileName::Object(hash).to_string());
+        self.confirm(hash)?;
+        let (slots, mut file) = (self.slots()?, self.file);
+        file.path.set_file_name(FileName::Object(hash).to_string());
         Ok(Object::of(self.chunking, &slots, file, self.origin.map(Object::into_file)))
     }
 
@@ -167,8 +169,8 @@ impl Draft {
             let origin = trailer.origin.and_then(read).filter(is_fit);
             (file, origin, catalogue.doubtful.contains(&lease.name))
         };
-        let (chunks, written_bytes, writing, has_failed_sync) = Default::default();
-        let draft = Self { lease, chunking, file, origin, chunks, written_bytes, writing, has_failed_sync };
+        let (chunks, written_bytes, writing, failed_sync) = Default::default();
+        let draft = Self { lease, chunking, file, origin, chunks, written_bytes, writing, failed_sync };
         *draft.chunks.lock() = vec![Chunk::default(); chunking.chunks()];
         for (chunk, slot) in draft.file.slots(chunking)?.into_iter().enumerate() {
             if let Some(slot) = slot {
@@ -235,6 +237,33 @@ impl Draft {
             .collect()
     }
 
+    /// A draft with the very bytes of its origin needs no file of its own. It holds only the chunks that have rotted there.
+    fn revive_origin(&self, hash: Digest) -> Result<bool> {
+        let Some(origin) = self.origin.as_ref().filter(|origin| origin.hash() == hash) else {
+            return Ok(false);
+        };
+        let slots = self.slots()?;
+        // The file under that name may have been replaced since this draft opened it.
+        let present = self.lease.catalogue.lock().open_origin(hash);
+        let Some(Ok(present)) = present.map(|file| Object::read(hash, file?, |_| None)) else {
+            return Ok(false);
+        };
+        for (chunk, slot) in slots.into_iter().enumerate().filter(|(_, slot)| slot.place == Place::Own) {
+            let bytes = self.read(chunk, slot)?;
+            [origin, &present].into_iter().try_for_each(|object| object.repair(chunk, &bytes))?;
+        }
+        self.lease.catalogue.lock().revive(&self.lease.file_name(), hash, self.chunking)
+    }
+
+    /// Makes the object's name durable.
+    fn confirm(&self, hash: Digest) -> Result<()> {
+        let disk = self.lease.catalogue.lock().disk.clone();
+        disk.sync_dir()?;
+        let mut catalogue = self.lease.catalogue.lock();
+        catalogue.confirm(self.lease.file_name(), hash);
+        catalogue.sweep()
+    }
+
     fn take_name(&self, hash: Digest) -> Result<bool> {
         let shares = self.slots()?.iter().any(|slot| slot.place == Place::Origin);
         let origin = self.origin.as_ref().filter(|_| shares).map(Object::hash);
@@ -247,21 +276,23 @@ impl Draft {
     }
 
     fn stop_sharing(&self) -> Result<()> {
+        let disk = self.lease.catalogue.lock().disk.clone();
         for (chunk, slot) in
             self.slots()?.into_iter().enumerate().filter(|(_, slot)| slot.place == Place::Origin)
         {
+            check_room(&disk, self.chunking.object_bytes())?;
             self.write(chunk, slot.hash, &self.read(chunk, slot)?)?;
         }
         Ok(())
     }
 
     fn sync(&self) -> Result<()> {
-        let mut has_failed = self.has_failed_sync.lock();
-        if *has_failed {
-            return Err(Error::Unsynced(self.file.path.clone()));
+        let mut failed = self.failed_sync.lock();
+        if let Some(fault) = *failed {
+            return Err(Error::Unsynced(self.file.path.clone(), fault));
         }
         let Err(failure) = self.file.sync() else { return Ok(()) };
-        *has_failed = true;
+        *failed = failure.fault();
         self.lease.catalogue.lock().remove_draft(&self.lease.name)?;
         Err(failure)
     }

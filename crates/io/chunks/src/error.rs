@@ -1,6 +1,8 @@
 use std::io;
 use std::path::PathBuf;
 
+use wardround_disk::Fault;
+
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error(transparent)]
@@ -21,11 +23,22 @@ pub enum Error {
     #[error("another transfer is writing {0}; try again when it has ended")]
     Busy(String),
     #[error("the disk failed to sync {0}, so none of it can be trusted; send it again")]
-    Unsynced(PathBuf),
+    Unsynced(PathBuf, Fault),
     #[error("chunk {chunk} of {path} is damaged; repair it from another copy")]
     DamagedChunk { path: PathBuf, chunk: usize },
     #[error("{0} is damaged, or a file whose chunks it shares is gone; store it again from another copy")]
     Damaged(PathBuf),
+}
+
+impl Error {
+    /// What the error says about the store's own disk, if anything.
+    pub fn fault(&self) -> Option<Fault> {
+        match self {
+            Self::Disk(error) => Some(Fault::of(error)),
+            Self::Unsynced(_, fault) => Some(*fault),
+            _ => None,
+        }
+    }
 }
 
 /// Every error but the disk's own says that some bytes are not what they should be, or are not there yet.

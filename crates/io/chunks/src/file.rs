@@ -55,6 +55,14 @@ impl ChunkFile {
         Ok(Self { file: disk.open_file(name)?, path: disk.path().join(name) })
     }
 
+    /// The chunking of the object in a file of this length and size of chunks, if any object gives that length.
+    pub fn chunking_in(file: Chunking) -> Option<Chunking> {
+        let (size, rest) = (file.chunk_bytes(), file.object_bytes().checked_sub(TRAILER_BYTES as u64)?);
+        let chunks = rest.div_ceil(size + SLOT_BYTES as u64);
+        let chunking = Chunking::with_chunks_of(size, rest.checked_sub(chunks * SLOT_BYTES as u64)?)?;
+        (chunking.chunks() as u64 == chunks).then_some(chunking)
+    }
+
     pub fn len(&self) -> Result<u64> {
         Ok(self.file.len()?)
     }

@@ -41,6 +41,8 @@ mod file;
 mod manifest;
 mod object;
 mod room;
+mod salvage;
+mod sketch;
 mod spool;
 mod store;
 
@@ -50,5 +52,6 @@ pub use error::Error;
 pub use manifest::Manifest;
 pub use object::Object;
 pub use room::check_room;
+pub use salvage::Salvage;
 pub use spool::{Chunk, Spool};
 pub use store::ChunkStore;

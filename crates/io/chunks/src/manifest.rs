@@ -44,6 +44,11 @@ impl Manifest {
         self.hash
     }
 
+    /// A value that is the same for all objects whose common beginning is long enough to share.
+    pub fn kinship(&self) -> Digest {
+        Digest::of(&self.chunks()[self.chunking().last_of_least_share()])
+    }
+
     pub fn chunking(&self) -> Chunking {
         self.chunking
     }

@@ -94,6 +94,11 @@ impl Object {
         self.places.contains(&Place::Origin)
     }
 
+    /// How many of so many first chunks its own file holds.
+    pub(crate) fn own_among(&self, chunks: usize) -> usize {
+        self.places.iter().take(chunks).filter(|place| **place == Place::Own).count()
+    }
+
     pub(crate) fn into_file(self) -> ChunkFile {
         self.file
     }

@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use wardround_disk::Disk;
+use wardround_disk::{Disk, Fault};
 use wardround_identity::Digest;
 
 use crate::chunking::{ChunkHash, Chunking, root_of};
@@ -27,7 +27,7 @@ pub struct Spool {
     index: Mutex<Index>,
     writing: Mutex<()>,
     /// Linux reports a failed sync only once, and goes on serving the lost bytes from its cache.
-    has_failed_sync: Mutex<bool>,
+    failed_sync: Mutex<Option<Fault>>,
 }
 
 /// A chunk's bytes, with the hash that they had when they were added.
@@ -50,8 +50,8 @@ impl Spool {
     /// An empty spool. Its file is made when a chunk is first written.
     pub fn new(disk: &Disk, name: &str, chunking: Chunking, is_in_memory: bool) -> Self {
         let index = Mutex::new(Index { memory: is_in_memory.then(Vec::new), ..Index::default() });
-        let (file, writing, has_failed_sync) = Default::default();
-        Self { disk: disk.clone(), name: name.into(), chunking, file, index, writing, has_failed_sync }
+        let (file, writing, failed_sync) = Default::default();
+        Self { disk: disk.clone(), name: name.into(), chunking, file, index, writing, failed_sync }
     }
 
     /// Opens what an earlier process left, without reading its chunks. Call [`Self::take_over`] before adding any.
@@ -210,13 +210,13 @@ impl Spool {
     /// Makes the chunks so far durable, but not the file's name.
     pub fn sync(&self) -> Result<()> {
         self.move_to_disk()?;
-        let (Some(file), mut has_failed) = (self.file.get(), self.has_failed_sync.lock()) else {
+        let (Some(file), mut failed) = (self.file.get(), self.failed_sync.lock()) else {
             return Ok(());
         };
-        if *has_failed {
-            return Err(Error::Unsynced(file.path.clone()));
+        if let Some(fault) = *failed {
+            return Err(Error::Unsynced(file.path.clone(), fault));
         }
-        file.sync().inspect_err(|_| *has_failed = true)
+        file.sync().inspect_err(|error| *failed = error.fault())
     }
 
     /// The caller holds `writing`.

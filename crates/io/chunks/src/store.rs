@@ -11,6 +11,8 @@ use crate::draft::{Draft, Lease, Leased};
 use crate::error::{Error, Result};
 use crate::manifest::Manifest;
 use crate::object::Object;
+use crate::room::check_room;
+use crate::salvage::Salvage;
 
 /// The objects and drafts in one folder. Clones share it, and there must be no other store on that folder.
 #[derive(Clone, Debug)]
@@ -42,12 +44,11 @@ impl ChunkStore {
         Ok(draft)
     }
 
-    /// The stored object whose origin has the most of these chunks, if it has enough, and that origin. It looks only among
-    /// the newest objects of this length.
+    /// The stored object whose origin has the most of these chunks, if it has enough, and that origin.
     pub fn base_for(&self, manifest: &Manifest) -> Option<(Digest, Object)> {
-        let catalogue = self.catalogue.lock();
-        let bases = catalogue.likely_bases(manifest.chunking()).into_iter().filter_map(|base| {
-            let hash = catalogue.origin_for(base).filter(|origin| *origin != manifest.hash())?;
+        let mut catalogue = self.catalogue.lock();
+        let bases = catalogue.likely_bases(manifest).into_iter().filter_map(|base| {
+            let hash = catalogue.origin_for(base)?;
             let origin = Object::read(hash, catalogue.open_origin(hash)?.ok()?, |_| None).ok()?;
             Some((manifest.shared_with(origin.manifest()).len(), (base, origin)))
         });
@@ -57,7 +58,7 @@ impl ChunkStore {
 
     /// The newest object of this chunking, unless they have just one chunk.
     pub fn newest_like(&self, chunking: Chunking) -> Option<Digest> {
-        self.catalogue.lock().likely_bases(chunking).first().copied()
+        self.catalogue.lock().newest_like(chunking)
     }
 
     /// Stores an ordinary file that should have this hash. `read_at` fills a buffer from an offset in it.
@@ -83,13 +84,40 @@ impl ChunkStore {
         draft.finish()
     }
 
-    /// Converts an ordinary file that lies in the store's folder under its hash, as an old release or an operator leaves it.
+    /// Converts a file that lies in the store's folder under its hash, and that only a [`Salvage`] can read.
     /// The file keeps its name until the object takes it, so a crash leaves one or the other.
-    pub fn adopt(&self, hash: Digest, chunking: impl FnOnce(u64) -> Result<Chunking>) -> Result<Object> {
+    pub fn adopt(&self, hash: Digest, chunking: impl Fn(u64) -> Result<Chunking>) -> Result<Object> {
         let disk = self.catalogue.lock().disk.clone();
-        let file = disk.open_file(&hash.to_string()).map_err(Error::Source)?;
-        let chunking = chunking(file.len().map_err(Error::Source)?)?;
-        self.import(hash, chunking, |offset, bytes| file.read_at(offset, bytes))
+        let salvage = Salvage::find(&disk, hash, chunking)?;
+        let draft = self.draft_of(salvage.manifest())?;
+        draft.missing().into_iter().try_for_each(|chunk| draft.put(chunk, &salvage.chunk(chunk)?))?;
+        draft.finish()
+    }
+
+    /// Whether an object that is made from this one, and keeps its first `bytes`, would have to store some of those again.
+    ///
+    /// That is so if this one has an origin which lacks them, since only an origin's chunks can be shared. A few chunks,
+    /// such as those of a header, are not worth another copy of all.
+    pub fn hides_chunks(&self, hash: Digest, bytes: u64) -> bool {
+        self.get(hash).ok().flatten().is_some_and(|object| {
+            let hidden = object.own_among((bytes / object.chunking().chunk_bytes()) as usize);
+            object.shares_chunks() && hidden > (object.chunking().chunks() / 64).max(1)
+        })
+    }
+
+    /// Stores an object again with all its chunks, so that it can be the origin of others.
+    pub fn make_origin(&self, hash: Digest) -> Result<()> {
+        let (object, disk) = (self.get(hash)?.ok_or(Error::Missing(0))?, self.catalogue.lock().disk.clone());
+        let (name, chunking) = (format!("whole-{hash}"), object.chunking());
+        let copy = || {
+            let draft = self.draft(&name, chunking, None)?;
+            for chunk in draft.missing() {
+                check_room(&disk, chunking.object_bytes())?;
+                draft.put(chunk, &object.chunk(chunk).map_err(|error| Error::Source(error.into()))?)?;
+            }
+            draft.finish().map(drop)
+        };
+        copy().inspect_err(|_| _ = self.discard(&name))
     }
 
     /// Opens an object, if it is stored.

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use crate::OpenFile;
 use crate::error::Explain;
+use crate::hidden_limits::HiddenLimits;
 use crate::waits::Waits;
 
 /// An open file. It has no cursor, so threads can share it.
@@ -15,6 +16,7 @@ pub struct File {
     file: Box<dyn OpenFile>,
     path: PathBuf,
     waits: Arc<Waits>,
+    limits: Arc<HiddenLimits>,
     /// What the next sync has to write out.
     unsynced_bytes: AtomicU64,
 }
@@ -53,11 +55,18 @@ impl File {
         self.perform("sync", self.unsynced_bytes.swap(0, Ordering::Relaxed), || self.file.sync())
     }
 
-    pub(crate) fn new(file: Box<dyn OpenFile>, path: PathBuf, waits: Arc<Waits>) -> Self {
-        Self { file, path, waits, unsynced_bytes: AtomicU64::new(0) }
+    pub(crate) fn new(
+        file: Box<dyn OpenFile>,
+        path: PathBuf,
+        waits: Arc<Waits>,
+        limits: Arc<HiddenLimits>,
+    ) -> Self {
+        Self { file, path, waits, limits, unsynced_bytes: AtomicU64::new(0) }
     }
 
     fn perform<T>(&self, action: &str, bytes: u64, work: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
-        self.waits.time(&self.path, bytes, work).explain(action, &self.path)
+        let outcome = self.waits.time(&self.path, bytes, work);
+        self.limits.note(&outcome);
+        outcome.explain(action, &self.path)
     }
 }

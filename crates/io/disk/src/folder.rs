@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use crate::device::{Device, Plain};
 use crate::error::Explain;
+use crate::hidden_limits::HiddenLimits;
 use crate::local::{Local, UNFINISHED};
 use crate::waits::{Wait, Waits};
 use crate::{File, Volume};
@@ -18,6 +19,7 @@ pub struct Disk {
     path: PathBuf,
     volume: Arc<dyn Volume>,
     waits: Arc<Waits>,
+    limits: Arc<HiddenLimits>,
 }
 
 impl Disk {
@@ -34,12 +36,12 @@ impl Disk {
 
     /// The folder at `path` of another file system than the operating system's.
     pub fn on(volume: Arc<dyn Volume>, path: impl Into<PathBuf>) -> Self {
-        Self { path: path.into(), volume, waits: Arc::default() }
+        Self { path: path.into(), volume, waits: Arc::default(), limits: Arc::default() }
     }
 
-    /// How much more an unprivileged process may write here.
+    /// How much more an unprivileged process may write here. It is 0 once a quota or a lack of inodes has shown.
     pub fn free_bytes(&self) -> io::Result<u64> {
-        self.waits.time(&self.path, 0, || self.volume.free_bytes(&self.path))
+        self.waits.time(&self.path, 0, || self.limits.free_bytes(&*self.volume, &self.path))
     }
 
     /// The longest wait of the operations that are under way or have ended since the last call, in the folder that was
@@ -68,7 +70,7 @@ impl Disk {
     pub fn open_file(&self, name: &str) -> io::Result<File> {
         let path = self.path_of(name)?;
         let file = self.perform("open", &path, || self.volume.open(&path))?;
-        Ok(File::new(file, path, self.waits.clone()))
+        Ok(File::new(file, path, self.waits.clone(), self.limits.clone()))
     }
 
     /// Opens a file and keeps its bytes, or creates it empty.
@@ -153,11 +155,13 @@ impl Disk {
 
     fn open_or_create_path(&self, path: PathBuf) -> io::Result<File> {
         let file = self.perform("create", &path, || self.volume.open_or_create(&path))?;
-        Ok(File::new(file, path, self.waits.clone()))
+        Ok(File::new(file, path, self.waits.clone(), self.limits.clone()))
     }
 
     fn perform<T>(&self, action: &str, path: &Path, work: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
-        self.waits.time(path, 0, work).explain(action, path)
+        let outcome = self.waits.time(path, 0, work);
+        self.limits.note(&outcome);
+        outcome.explain(action, path)
     }
 
     fn path_of(&self, name: &str) -> io::Result<PathBuf> {

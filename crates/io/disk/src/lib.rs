@@ -12,13 +12,14 @@ mod error;
 mod file;
 mod folder;
 mod format;
+mod hidden_limits;
 mod local;
 mod memory;
 mod volume;
 mod waits;
 
 pub use device::{Device, Plain};
-pub use error::Explain;
+pub use error::{Explain, Fault};
 pub use file::File;
 pub use folder::Disk;
 pub use local::create_folder;

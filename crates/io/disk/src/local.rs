@@ -129,7 +129,14 @@ pub fn create_folder(path: &Path) -> io::Result<()> {
         create_folder(parent)?;
     }
     fs::create_dir_all(path)?;
-    Plain.sync_dir(parent)
+    match Plain.sync_dir(parent) {
+        // Syncing a folder takes the right to list it, which a user may lack for the parent of its own.
+        #[cfg(target_os = "linux")]
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+            Ok(rustix::fs::syncfs(fs::File::open(path)?)?)
+        }
+        synced => synced,
+    }
 }
 
 fn lock(folder: &Path) -> io::Result<fs::File> {

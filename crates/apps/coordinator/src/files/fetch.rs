@@ -168,15 +168,14 @@ async fn take_from(peer: &Peer, opening: Shipment, destination: &impl Destinatio
 impl Destination for ToDisk<'_> {
     async fn missing(&self, manifest: &Manifest) -> io::Result<ChunkSet> {
         let begin = async || {
-            // An empty node fetches the first file of each length alone, so that the others can share its chunks.
-            let (chunking, mut first) = (manifest.chunking(), None);
-            if !chunk_transfer::is_small(chunking) {
-                let length = Digest::of(&chunking.object_bytes().to_le_bytes());
-                let (turn, store) =
-                    (self.files.turn(length, Work::Restore).await, self.files.0.store.clone());
-                first = blocking(move || store.newest_like(chunking)).await.is_none().then_some(turn);
+            if chunk_transfer::is_small(manifest.chunking()) {
+                return Ok((self.files.arrival_of(manifest).await?, None));
             }
-            io::Result::Ok((self.files.arrival_of(manifest).await?, first))
+            // Of the files that begin alike, one that brings many new chunks comes alone, so that the others can share them.
+            let turn = self.files.turn(manifest.kinship(), Work::Restore).await;
+            let arrival = self.files.arrival_of(manifest).await?;
+            let brings_much = manifest.chunking().is_worth_sharing(arrival.missing().len());
+            io::Result::Ok((arrival, brings_much.then_some(turn)))
         };
         Ok(self.arrival.get_or_try_init(begin).await?.0.missing())
     }

@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
+use tracing::warn;
 use wardround_chunks::{ChunkStore, Chunking, Draft, Error, check_room};
 use wardround_identity::Digest;
 use wardround_model::StepError;
@@ -52,6 +53,27 @@ impl Files {
         let name = format!("{PREFIX}{}", self.0.new_files.fetch_add(1, Relaxed));
         let draft = self.change(move |store| store.draft(&name, chunking, like(store, chunking))).await?;
         Ok(NewFile { files: self.clone(), draft: Some(draft.into()) })
+    }
+
+    /// Sees to it that new files can share the first `bytes` of this one.
+    ///
+    /// A study's first model may share only some of its frozen tensors with another study's. Its versions could then not
+    /// share the others, so it is stored once more, whole.
+    pub async fn let_others_share(&self, hash: Digest, bytes: u64) {
+        let store = self.0.store.clone();
+        if !blocking(move || store.hides_chunks(hash, bytes)).await {
+            return;
+        }
+        let storing = self.in_disk_turn(hash, async move |files| {
+            files.change(move |store| store.make_origin(hash)).await?;
+            let mut index = files.0.index.lock();
+            index.close(hash);
+            index.arrivals.remove(&hash);
+            Ok(())
+        });
+        if let Err(error) = storing.await {
+            warn!("the next version must store some of its frozen tensors again: {error}");
+        }
     }
 
     /// A new file with these bytes, which shares the chunks that the stored file `like` has too.

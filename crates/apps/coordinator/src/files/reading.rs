@@ -8,10 +8,11 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use tracing::{info, warn};
 use wardround_chunks::{Draft, Error, Manifest, Object};
+use wardround_disk::Fault;
 use wardround_identity::Digest;
 use wardround_net::blocking;
 
-use super::{Files, is_shortage};
+use super::Files;
 use crate::chunk_transfer::{self, CHUNKS_IN_FLIGHT, Pieces, Source};
 
 /// The bytes of one file, wherever this node has them.
@@ -173,7 +174,7 @@ impl Files {
             }
             let store = files.0.store.clone();
             let open = move || match store.get(hash) {
-                // An operator puts a lost version back as an ordinary file.
+                // An operator puts a lost version back as an ordinary file, and a damaged trailer can be worked out.
                 Err(damage @ Error::Damaged(_)) => match store.adopt(hash, chunk_transfer::chunking) {
                     Ok(object) => {
                         info!("the model file {hash} was taken into the store");
@@ -200,7 +201,7 @@ impl Files {
     }
 
     pub(super) fn strike(&self, hash: Digest, error: &io::Error) {
-        if is_shortage(error) {
+        if Fault::of(error) == Fault::Shortage {
             return warn!("the model file {hash} cannot be read just now: {error}");
         }
         let mut index = self.0.index.lock();

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce, mpsc, watch};
 use tracing::{error, warn};
 use wardround_chunks::{Error, Spool};
-use wardround_disk::Disk;
+use wardround_disk::{Disk, Fault};
 use wardround_identity::Digest;
 use wardround_ledger::{BootId, Ledger};
 use wardround_net::blocking;
@@ -21,7 +21,6 @@ use wardround_protocol::{Room, RoundId, Stage, Upload};
 
 use super::blob::{Blob, Checks, FileName};
 use crate::chunk_transfer::chunking;
-use crate::files::is_shortage;
 
 /// The length of the part of an upload's key that names its round and its site.
 const OWNER_BYTES: usize = 16;
@@ -217,10 +216,8 @@ impl BatchStore {
     /// Stops the node if the disk is why a batch was not written, so that others take its batches over. A disk that is only
     /// full does not stop it, since the cluster may need its vote.
     pub fn failed_to_write(&self, error: Error) -> io::Error {
-        match &error {
-            Error::Disk(error) if is_shortage(error) || error.kind() == io::ErrorKind::StorageFull => {}
-            Error::Disk(_) | Error::Unsynced(_) => _ = self.failure.set(error.to_string()),
-            _ => {}
+        if error.fault() == Some(Fault::Broken) {
+            _ = self.failure.set(error.to_string());
         }
         error.into()
     }
@@ -298,7 +295,7 @@ impl BatchStore {
                     .insert(owner_of(key), Loose { round, blob: Some(blob.clone()), spoiled: None });
                 ids.into_iter().for_each(|id| self.note_batch(id, &blob, None));
             }
-            Err(Error::Disk(error)) if is_shortage(&error) => return Err(error),
+            Err(Error::Disk(error)) if Fault::of(&error) == Fault::Shortage => return Err(error),
             _ => {
                 for id in ids {
                     warn!("batch {id} is damaged on disk, so it is dropped");

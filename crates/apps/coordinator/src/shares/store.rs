@@ -8,14 +8,14 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tracing::warn;
-use wardround_disk::Disk;
+use wardround_disk::{Disk, Fault};
 use wardround_identity::Digest;
 use wardround_ledger::ShareFile;
 use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::RoundId;
 
-use crate::files::{checked, is_shortage};
+use crate::files::checked;
 use crate::peers::FileLabel;
 
 pub struct ShareStore {
@@ -47,7 +47,7 @@ impl ShareStore {
         Ok(Self { disk, files: Arc::new(Mutex::new(files)), additions, turns_to_load, failure })
     }
 
-    /// Resolves when a write fails, unless for a passing shortage. The node must then stop, or it would seem well and store nothing.
+    /// Resolves when a write finds the disk broken. The node must then stop, or it would seem well and store nothing.
     pub async fn failed(&self) -> String {
         let mut failure = self.failure.subscribe();
         let failure = failure.wait_for(Option::is_some).await.map(|failure| failure.clone());
@@ -153,7 +153,7 @@ impl ShareStore {
             io::Result::Ok(())
         };
         let written = blocking(write).await;
-        if let Some(error) = written.as_ref().err().filter(|error| !is_shortage(error)) {
+        if let Some(error) = written.as_ref().err().filter(|error| Fault::of(error) == Fault::Broken) {
             self.failure.send_replace(Some(error.to_string()));
         }
         written

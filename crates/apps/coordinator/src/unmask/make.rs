@@ -101,6 +101,9 @@ async fn make(parts: &Arc<Parts>, order: &Order) -> Result<Candidate, Setback> {
         Assembly::new(&order.optimizer, (*header).clone(), &order.recipe, base.len(), size);
     // Sharing chunks with the base keeps its whole file on the disk, so it must save enough.
     let like = (chunking.bytes_beyond(order.unchanged_bytes) < len).then_some(order.base.hash);
+    if let Some(base) = like {
+        files.let_others_share(base, tensors.fixed_bytes).await;
+    }
 
     let [(to_model, model), (to_state, state)] = [(); 2].map(|()| mpsc::unbounded::<Span<Arc<Blob>>>());
     let collecting = async move {

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use serde_json::json;
-use wardround_chunks::Object;
+use wardround_chunks::{Chunking, Salvage};
 use wardround_client::Client;
 use wardround_disk::Disk;
 use wardround_identity::Digest;
@@ -83,11 +83,14 @@ pub async fn download(client: &Client, version: Version, out: &Path, progress: i
 
 fn rescue(data: &Path, hash: Digest, out: &Path, output: Output) -> Result<()> {
     let trouble = || format!("{} has no sound copy of that model; try another node's folder", data.display());
-    let object = Object::look_at(&Disk::look_at(data.join("models")), hash).with_context(trouble)?;
-    let bar = output::progress("the model".into(), Some(object.chunking().object_bytes()));
+    let models = Disk::look_at(data.join("models"));
+    // This also reads the ordinary files of old releases and of backups, and files whose bookkeeping is damaged.
+    let model = Salvage::find(&models, hash, Chunking::new).with_context(trouble)?;
+    let chunking = model.manifest().chunking();
+    let bar = output::progress("the model".into(), Some(chunking.object_bytes()));
     let mut file = NewFile::create(out)?;
-    for piece in object.pieces(0..u64::MAX) {
-        let piece = piece.with_context(trouble)?;
+    for chunk in 0..chunking.chunks() {
+        let piece = model.chunk(chunk).with_context(trouble)?;
         file.append(&piece)?;
         bar.inc(piece.len() as u64);
     }

@@ -3,8 +3,12 @@
 use std::io::{self, BufRead, BufReader, ErrorKind, Read};
 
 use wardround_disk::{Disk, File};
+use wardround_merkle::{Hash, Subtrees};
+use wardround_protocol::Line;
 
-use super::index::{Position, record_offset};
+use super::Damaged;
+use super::blocks;
+use super::index::{Index, Position, record_offset};
 use crate::line::read_line;
 
 #[derive(Debug)]
@@ -28,8 +32,8 @@ impl Files {
     }
 
     pub fn write(&self, at: &Position, lines: &[u8], records: &[u8]) -> io::Result<()> {
-        self.lines.write_at(at.offset, lines)?;
-        self.index.write_at(record_offset(at.seq()), records)
+        blocks::write(&self.lines, at.offset, lines)?;
+        blocks::write(&self.index, record_offset(at.seq()), records)
     }
 
     pub fn cut(&self, at: &Position) -> io::Result<()> {
@@ -37,8 +41,37 @@ impl Files {
         self.index.set_len(record_offset(at.seq()))
     }
 
-    /// Goes on for as long as lines and records agree.
+    /// Goes on for as long as lines and records agree. A newline is in no hash, so a damaged one is put right on the way.
     pub fn sound_until(&self, from: &Position, until_seq: u64) -> io::Result<Position> {
+        let mut at = self.agreeing_until(from, until_seq)?;
+        while at.seq() < until_seq && self.mend_newline(&at)? {
+            at = self.agreeing_until(&at, until_seq)?;
+        }
+        Ok(at)
+    }
+
+    /// Says whether the line at this place was whole by its record, and lacked only its newline.
+    pub fn mend_newline(&self, at: &Position) -> io::Result<bool> {
+        let index = Index::new(&self.index);
+        let (end, leaf) =
+            match index.line_offset(at.seq() + 1).and_then(|end| Ok((end, index.subtree(0, at.seq())?))) {
+                Err(error) if Damaged::caused(&error) => return Ok(false),
+                record => record?,
+            };
+        if !(at.offset + 1..=self.lines.len()?.min(at.offset + Line::MAX_BYTES as u64 + 1)).contains(&end) {
+            return Ok(false);
+        }
+        let mut line = vec![0; (end - at.offset) as usize];
+        blocks::read(&self.lines, at.offset, &mut line)?;
+        let lacks_only_that = line.pop() != Some(b'\n') && Hash::of_leaf(&line) == leaf;
+        if lacks_only_that {
+            blocks::write(&self.lines, end - 1, b"\n")?;
+        }
+        Ok(lacks_only_that)
+    }
+
+    /// Like [`Self::sound_until`], but it writes nothing.
+    pub fn agreeing_until(&self, from: &Position, until_seq: u64) -> io::Result<Position> {
         let mut index = reader(&self.index, record_offset(from.seq()))?;
         let mut stored = Vec::new();
         self.walk(from, until_seq, |_, record| {
@@ -58,7 +91,7 @@ impl Files {
     /// Rewrites the records from the lines, which the caller has checked.
     pub fn reindex(&self, from: &Position, until_seq: u64) -> io::Result<Position> {
         self.walk(from, until_seq, |seq, record| {
-            self.index.write_at(record_offset(seq), record).map(|()| true)
+            blocks::write(&self.index, record_offset(seq), record).map(|()| true)
         })
     }
 
@@ -98,7 +131,7 @@ struct Cursor<'a> {
 impl Read for Cursor<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let count = self.end.saturating_sub(self.offset).min(buffer.len() as u64);
-        self.file.read_at(self.offset, &mut buffer[..count as usize])?;
+        blocks::read(self.file, self.offset, &mut buffer[..count as usize])?;
         self.offset += count;
         Ok(count as usize)
     }

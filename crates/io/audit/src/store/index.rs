@@ -9,7 +9,7 @@ use std::io::{self, ErrorKind};
 use wardround_disk::File;
 use wardround_merkle::{Frontier, Hash, Subtrees};
 
-use super::Damaged;
+use super::{Damaged, blocks};
 
 const END_BYTES: u64 = 8;
 const HASH_BYTES: u64 = 32;
@@ -61,7 +61,7 @@ impl<'a> Index<'a> {
             return Ok(*bytes);
         }
         let mut bytes = [0; N];
-        match self.file.read_at(offset, &mut bytes) {
+        match blocks::read(self.file, offset, &mut bytes) {
             Err(error) if error.kind() == ErrorKind::UnexpectedEof => Err(Damaged.into()),
             result => result.map(|()| bytes),
         }

@@ -5,6 +5,7 @@
 //! the tree's right edge is kept in memory, and all that is read from disk is checked before it is served.
 
 mod aside;
+mod blocks;
 mod damaged;
 mod files;
 mod index;

@@ -22,13 +22,19 @@ impl AuditStore {
     /// Reads and checks the whole log. Appends and reads go on meanwhile.
     pub fn find_damage(&self) -> io::Result<Option<Damage>> {
         let (_reading, tip) = self.begin_reading();
-        let sound = self.files.sound_until(&Position::default(), tip.seq())?;
+        let sound = self.files.agreeing_until(&Position::default(), tip.seq())?;
         Ok(match sound.seq() {
             _ if sound == tip => None,
             // The lines and their records were replaced together, from a point that nothing here can tell.
             seq if seq == tip.seq() => Some(Damage(Position::default())),
             _ => Some(Damage(sound)),
         })
+    }
+
+    /// Mends the damage if it is only to a newline, which needs no peer. Says whether it was.
+    pub fn repair_alone(&self, Damage(start): &Damage) -> io::Result<bool> {
+        let _reading = self.begin_reading();
+        self.files.mend_newline(start)
     }
 
     /// Durably overwrites the log from the damage on with a peer's [`AuditStore::lines`]. More damage may follow, so

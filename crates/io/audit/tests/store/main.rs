@@ -1,6 +1,7 @@
 //! The store serves the ledger's lines or nothing, and always finds its way back to them.
 
 mod aside;
+mod bad_blocks;
 mod power;
 
 use std::fs;
@@ -190,7 +191,7 @@ fn no_flipped_bit_is_served_and_each_is_mended_while_running_or_at_the_next_star
 
             node.edit(file, |bytes| bytes[at] ^= 1 << (at % 8));
             node.restart();
-            assert_eq!(node.catch_up(7), u64::from(file == "audit.jsonl"));
+            assert_eq!(node.catch_up(7), u64::from(file == "audit.jsonl" && bytes[at] != b'\n'));
             assert_eq!(node.files(), whole, "byte {at} of {file}");
         }
     }
@@ -272,4 +273,16 @@ fn readers_see_only_true_prefixes_while_the_writer_appends_and_rewinds() {
             assert!(store.find_damage().unwrap().is_none());
         }
     });
+}
+
+#[test]
+fn a_damaged_newline_is_mended_without_a_peer() {
+    for seq in [0, 4, 9] {
+        let mut node = Node::with(&log(10));
+        let whole = node.files();
+        node.edit("audit.jsonl", |bytes| bytes[text(&log(seq + 1)).len() - 1] ^= 1);
+        node.restart();
+        assert_eq!(node.store.rewind(&snapshot(10)).unwrap(), Rewound::Complete);
+        assert_eq!(node.files(), whole);
+    }
 }

@@ -3,7 +3,7 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 
-use wardround_chunks::{ChunkStore, Chunking, Error, Object};
+use wardround_chunks::{ChunkStore, Chunking, Error, Object, Salvage};
 use wardround_disk::Disk;
 use wardround_faulty_disk as faulty;
 use wardround_identity::Digest;
@@ -103,4 +103,25 @@ fn an_object_can_be_read_beside_its_running_store_after_its_origin_was_removed()
     store.remove(Digest::of(&first)).unwrap();
     let object = Object::look_at(&Disk::look_at(folder.path()), Digest::of(&second)).unwrap();
     assert!(whole(&object).unwrap() == second);
+    let found = Salvage::find(&Disk::look_at(folder.path()), Digest::of(&second), |len| {
+        Ok(Chunking::with_chunks_of(CHUNK as u64, len).unwrap())
+    });
+    assert!(found.unwrap().chunk(1).unwrap() == chunk(&second, 1));
+}
+
+#[test]
+fn damage_to_any_byte_after_an_objects_own_is_worked_out_again() {
+    let (first, second) = (version(0, CHUNKS), version(1, CHUNKS));
+    for damaged in [&first, &second] {
+        for offset in damaged.len()..damaged.len() + 33 * CHUNKS + 64 {
+            let folder = Folder::new();
+            save(&folder.open(), &first, None).unwrap();
+            save(&folder.open(), &second, Some(&first)).unwrap();
+            flip(&folder.file_of(damaged), offset);
+            let store = folder.open();
+            adopt(&store, Digest::of(damaged)).unwrap_or_else(|error| panic!("byte {offset}: {error}"));
+            assert_holds(&store, &first);
+            assert_holds(&store, &second);
+        }
+    }
 }

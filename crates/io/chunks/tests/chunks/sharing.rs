@@ -1,5 +1,7 @@
+use std::io::Read;
 use std::os::unix::fs::MetadataExt;
 
+use wardround_chunks::ChunkStore;
 use wardround_identity::Digest;
 
 use crate::rig::*;
@@ -81,4 +83,70 @@ fn no_origin_is_deleted_while_an_object_does_not_say_which_it_needs() {
     folder.open().remove(Digest::of(&first)).unwrap();
     flip(&folder.file_of(&second), last_byte);
     assert_holds(&folder.open(), &second);
+}
+
+/// A model whose parts are made from these seeds, with so many chunks each.
+fn model(parts: &[(u64, usize)]) -> Vec<u8> {
+    parts.iter().flat_map(|&(seed, chunks)| random(seed, chunks * CHUNK)).collect()
+}
+
+fn import(store: &ChunkStore, bytes: &[u8]) {
+    let read_at = |offset: u64, buffer: &mut [u8]| (&bytes[offset as usize..]).read_exact(buffer);
+    store.import(Digest::of(bytes), chunking(bytes), read_at).unwrap();
+}
+
+fn used_chunks(folder: &Folder) -> u64 {
+    folder.files().iter().map(|file| 512 * file.metadata().unwrap().blocks()).sum::<u64>() / CHUNK as u64
+}
+
+#[test]
+fn a_version_that_equals_its_origin_is_not_written_again() {
+    for is_removed_first in [false, true] {
+        let (folder, first, second) = (Folder::new(), version(0, 9), version(1, 9));
+        let store = folder.open();
+        save(&store, &first, None).unwrap();
+        save(&store, &second, Some(&first)).unwrap();
+        let inode = || folder.file_of(&first).metadata().unwrap().ino();
+        let before = inode();
+        flip(&folder.file_of(&first), 4 * CHUNK);
+        if is_removed_first {
+            store.remove(Digest::of(&first)).unwrap();
+        }
+        assert!(whole(&save(&store, &first, Some(&second)).unwrap()).unwrap() == first);
+        assert_eq!((inode(), folder.files().len()), (before, 2));
+        drop(store);
+        [first, second].iter().for_each(|bytes| assert_holds(&folder.open(), bytes));
+    }
+}
+
+#[test]
+fn the_versions_of_many_studies_of_one_length_share_their_bases_in_any_order() {
+    let folder = Folder::new();
+    for number in 0..4 {
+        let store = folder.open();
+        (0..6).for_each(|study| import(&store, &model(&[(study, 99), (100 * study + number + 10, 1)])));
+    }
+    assert!(used_chunks(&folder) < 6 * 120, "{}", used_chunks(&folder));
+}
+
+#[test]
+fn the_versions_of_a_study_that_freezes_more_than_an_earlier_one_come_to_share_all_of_it() {
+    let (earlier, later) =
+        (model(&[(1, 20), (2, 80)]), |number: u64| model(&[(1, 20), (3, 79), (10 + number, 1)]));
+    let (made, fetched) = (Folder::new(), Folder::new());
+    let store = made.open();
+    save(&store, &earlier, None).unwrap();
+    save(&store, &later(0), Some(&earlier)).unwrap();
+    assert!(store.hides_chunks(Digest::of(&later(0)), 99 * CHUNK as u64));
+    store.make_origin(Digest::of(&later(0))).unwrap();
+    for number in 1..6 {
+        save(&store, &later(number), Some(&later(number - 1))).unwrap();
+        assert!(!store.hides_chunks(Digest::of(&later(number)), 99 * CHUNK as u64));
+    }
+    assert!(used_chunks(&made) < 230, "{}", used_chunks(&made));
+
+    let store = fetched.open();
+    import(&store, &earlier);
+    (0..6).for_each(|number| import(&store, &later(number)));
+    assert!(used_chunks(&fetched) < 310, "{}", used_chunks(&fetched));
 }
