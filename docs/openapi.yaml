@@ -902,6 +902,10 @@ components:
         in_touch: {type: boolean}
         term: {$ref: "#/components/schemas/Count"}
         sick_nodes: {type: array, items: {$ref: "#/components/schemas/Sickness"}}
+        cannot_finish:
+          description: The replicas that have long failed to finish the sealed round while they led, each with its last error.
+          type: array
+          items: {type: object, properties: {node: {$ref: "#/components/schemas/Count"}, error: {type: string}}}
         cannot_validate:
           description: The replicas that lack a required `--validate` command, or whose command does not work. While the leader is one, the round waits in `unmask`.
           type: array

@@ -12,7 +12,7 @@ import pytest
 import wardround
 from alliance import NODES
 from cluster import wait_for
-from mishaps import Mishaps
+from mishaps import Mishaps, lose_memory
 
 MIB = 2**20
 PARAMETERS = 1_200_000
@@ -23,13 +23,12 @@ needs_small_disks = pytest.mark.skipif(
 )
 
 
-def mount_disks(mishaps: Mishaps, mib: int) -> None:
+def mount_disks(mishaps: Mishaps, mib: int, option: str = "rw") -> None:
     """Each disk lives in the namespace of a process that outlasts the nodes."""
     for node in NODES:
         (mishaps.folder / f"mount-{node}").mkdir()
-        line = (
-            f"mount -t tmpfs -o size={mib}m none mount-{node} && mkdir mount-{node}/data && exec sleep 3600"
-        )
+        mount = f"mount -t tmpfs -o size={mib}m,{option} none mount-{node}"
+        line = f"{mount} && mkdir mount-{node}/data && exec sleep 3600"
         holder = mishaps.start(f"disk-{node}", ["unshare", "-rm", "sh", "-c", line])
         (mishaps.folder / f"disk-{node}").symlink_to(f"/proc/{holder.pid}/cwd/mount-{node}")
         (mishaps.folder / f"data-{node}").symlink_to(f"disk-{node}/data")
@@ -264,3 +263,53 @@ def test_a_replica_too_full_for_the_newest_model_hands_the_lead_over(mishaps):
     wait_for(lambda: "node 3 has caught up" in mishaps.log("node-3").partition("has caught up")[2], "node 3")
     mishaps.start_node(2)
     mishaps.advance(1)
+
+
+@needs_small_disks
+def test_after_a_power_cut_no_replica_must_copy_deleted_versions_before_it_votes(mishaps):
+    mount_disks(mishaps, 450)
+    mishaps.begin()
+    mishaps.advance(1)
+    keep(mishaps, "--last 2")
+    deleted = mishaps.versions()[1]
+    wait_for((mishaps.folder / "data-3/models" / deleted).exists, "node 3 to have version 1")
+    mishaps.end("node-3")
+    mishaps.advance(4)
+    newest = {hash for version, hash in mishaps.versions().items() if version >= 4}
+
+    def has_compacted_and_deleted(node: int) -> bool:
+        files = set(os.listdir(mishaps.folder / f"data-{node}/models"))
+        log = (mishaps.folder / f"data-{node}/log/log.wal").stat()
+        return files >= newest and deleted not in files and time.time() > log.st_mtime + 3
+
+    wait_for(lambda: all(map(has_compacted_and_deleted, (1, 2))), "the others to come to rest")
+    mishaps.end("node-1", "node-2")
+    for node in NODES:
+        lose_memory(mishaps.folder / f"data-{node}")
+    for node in 1, 2:
+        fill(mishaps, node)
+        filler = mishaps.folder / f"disk-{node}/filler"
+        os.truncate(filler, filler.stat().st_size - 20 * MIB)
+    mishaps.start_nodes()
+    mishaps.enrol_sites(["late"])
+
+
+@needs_small_disks
+def test_a_leader_that_can_create_no_file_steps_aside(mishaps):
+    mount_disks(mishaps, 450, "nr_inodes=500")
+    # The leader then makes each version first, so its followers cannot save one by being quicker.
+    mishaps.node_options = "--validate true"
+    mishaps.begin()
+    mishaps.advance(1)
+    mishaps.write("hold-a")
+    goal = mishaps.allow(2)
+    wait_for(lambda: mishaps.status()["accepted"] == 2, "the other two uploads")
+    # The last round's compaction needs a file too, and would stop the leader.
+    time.sleep(3)
+    leader = mishaps.status()["leader"]
+    with contextlib.suppress(OSError):
+        for number in range(500):
+            (mishaps.folder / f"disk-{leader}/other-{number}").touch()
+    (mishaps.folder / "hold-a").unlink()
+    mishaps.wait_for_version(goal)
+    assert mishaps.status()["leader"] != leader

@@ -3,6 +3,7 @@
 The tests of `crates/apps/migration` cut it off at every write, and try each of its refusals.
 """
 
+import json
 import os
 import shutil
 
@@ -10,7 +11,7 @@ import pytest
 
 import releases
 from alliance import NODES, SITES, command
-from cluster import TIMEOUT_S
+from cluster import TIMEOUT_S, wait_for
 from stored import Stored, folders
 
 
@@ -94,3 +95,18 @@ def finish_a_study(stored: Stored) -> None:
     log = releases.export(stored)
     assert log.startswith((stored.folder / "export.jsonl").read_text())
     assert releases.check_versions(log, "sealed", stored.folder / "new-backup/models") == 4
+
+
+def test_one_migrated_folder_beside_empty_ones_starts_no_cluster(stored):
+    """Its node may have been down while a first attempt was cancelled and the old cluster ran on."""
+    stored.run(f"migrate {folders(*NODES)}")
+    for node in 1, 2:
+        shutil.rmtree(stored.folder / f"data-{node}")
+    stored.start_nodes()
+
+    def outcome() -> dict | None:
+        seen = json.loads(stored.attempt("--json status --kit operator --timeout 1s").stdout or "{}")
+        return seen if seen.get("leader") or seen.get("waits_for_operator") else None
+
+    advice = (wait_for(outcome, "an outcome")["waits_for_operator"] or {}).get("advice", "")
+    assert "`accept-loss` in the data folder of node 3" in advice

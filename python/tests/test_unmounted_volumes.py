@@ -110,3 +110,22 @@ def versions_with_the_volumes_back(mishaps) -> dict:
         mishaps.start_node(node)
     listed = wait_for(lambda: mishaps.has_exited("node-1") or mishaps.ask_afresh(1, "model list"), "node 1")
     return {} if listed is True else hashes(listed)
+
+
+def test_old_disks_that_an_operator_accepts_begin_a_history_of_their_own(mishaps):
+    """Otherwise new entries get the ids of those that were given up, and `mend-logs` could join the two."""
+    mishaps.start_nodes()
+    mishaps.operate("cluster wait")
+    mishaps.end(*NAMES)
+    for node in NODES:
+        mishaps.copy(f"data-{node}", f"old-{node}")
+    mishaps.start_nodes()
+    mishaps.enrol_sites(SITES)
+    given_up = mishaps.status()["term"]
+    mishaps.end(*NAMES)
+    for node in NODES:
+        mishaps.copy(f"old-{node}", f"data-{node}")
+    mishaps.accept_loss(*NODES)
+    mishaps.start_nodes()
+    mishaps.operate("cluster wait")
+    assert mishaps.status()["term"] // 1_000_000 > given_up // 1_000_000

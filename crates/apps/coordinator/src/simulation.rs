@@ -29,7 +29,10 @@ pub fn start(
 ) -> Result<(Inspector, impl Future<Output = Result<()>> + Send)> {
     let kit = config.kit.clone();
     let node = Node::start(config, Some(observer))?;
-    let in_place_of_the_server = async move { wardround_net::keep_renewed(&kit).await };
+    let in_place_of_the_server = async move {
+        wardround_net::keep_renewed(&kit).await;
+        Ok(())
+    };
     Ok((Inspector(node.services()), node.run(in_place_of_the_server, None, pending())))
 }
 

@@ -33,7 +33,7 @@ pub struct Folder {
 }
 
 /// The folder's last report, which has the seed in place of the log.
-const RESULT: &str = "migration";
+const RESULT: &str = wardround_coordinator::seed::MIGRATION;
 
 impl Folder {
     pub fn new(kit: Kit, disk: Disk) -> Result<Self> {

@@ -20,7 +20,7 @@ mod study_file;
 
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::{CommandFactory, Parser, Subcommand};
 use rustix::process::{Resource, Rlimit, setrlimit};
 use tokio::runtime::{Builder, Runtime};
@@ -157,5 +157,5 @@ fn runtime(command: &Command) -> Result<Runtime> {
         Command::Site(_) | Command::Confine(_) => Builder::new_current_thread(),
         _ => Builder::new_multi_thread(),
     };
-    Ok(builder.enable_all().build()?)
+    builder.enable_all().build().context(wardround_program::LACK_OF_THREADS)
 }

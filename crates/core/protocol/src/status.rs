@@ -98,6 +98,9 @@ pub struct Status {
     /// The replicas that could not judge this study's next model. One of them leads only while no other can either.
     #[serde(default)]
     pub cannot_validate: Vec<crate::CannotValidate>,
+    /// The replicas that have long failed to finish the sealed round. One of them leads only while all have.
+    #[serde(default)]
+    pub cannot_finish: Vec<crate::CannotFinish>,
 }
 
 impl Status {

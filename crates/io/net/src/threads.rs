@@ -10,7 +10,7 @@ use tokio::task::JoinSet;
 /// may run there, since one blocked thread can hold up every socket of its runtime.
 pub(crate) static BETWEEN_NODES: LazyLock<Threads> = LazyLock::new(|| {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    Threads::start("nodes", cores).expect("a process that is starting can start threads")
+    Threads::start("nodes", cores).expect("failed to spawn threads")
 });
 
 /// Runs `work` on another runtime. Dropping the future cancels it.
@@ -33,9 +33,14 @@ pub struct Threads(Option<Runtime>);
 
 impl Threads {
     pub fn start(name: &str, count: usize) -> io::Result<Self> {
-        Ok(Self(Some(
-            Builder::new_multi_thread().worker_threads(count).thread_name(name).enable_all().build()?,
-        )))
+        let build =
+            || Builder::new_multi_thread().worker_threads(count).thread_name(name).enable_all().build();
+        // A runtime that cannot be finished is dropped, which panics on a thread of another runtime.
+        let built = std::thread::scope(|scope| {
+            let building = std::thread::Builder::new().spawn_scoped(scope, build)?;
+            building.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        });
+        Ok(Self(Some(built?)))
     }
 
     pub fn handle(&self) -> Handle {

@@ -5,6 +5,7 @@ pub mod allocator;
 pub mod files;
 pub mod log_queue;
 pub mod output;
+mod panics;
 
 use std::io::{self, IsTerminal, Write};
 use std::process::ExitCode;
@@ -13,6 +14,8 @@ use anstream::adapter::strip_str;
 use anyhow::Result;
 use tracing_subscriber::EnvFilter;
 
+pub use crate::panics::LACK_OF_THREADS;
+
 /// Sets up the allocator and the log, runs the program's `body`, and reports its error if it fails.
 ///
 /// Call it before any thread starts.
@@ -20,17 +23,22 @@ pub fn main(body: impl FnOnce() -> Result<()>) -> ExitCode {
     #[cfg(target_os = "linux")]
     allocator::limit_hoarding();
     start_logging();
+    panics::report_those_of_the_machine(report);
     let outcome = body().and_then(|()| output::check_printed());
     log_queue::drain();
     let Err(error) = outcome else { return ExitCode::SUCCESS };
+    report(&format!("{error:#}"));
+    ExitCode::FAILURE
+}
+
+fn report(error: &str) {
     if logs_json() {
-        tracing::error!("{error:#}");
+        tracing::error!("{error}");
     } else {
-        let line = strip_str(&format!("error: {error:#}\n")).to_string();
+        let line = strip_str(&format!("error: {error}\n")).to_string();
         _ = log_queue::Writer.write_all(line.as_bytes());
     }
     log_queue::drain();
-    ExitCode::FAILURE
 }
 
 fn start_logging() {

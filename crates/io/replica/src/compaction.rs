@@ -14,6 +14,8 @@ use crate::types::Types;
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// The log is held in memory, so it is compacted at this size even if nobody asks.
 const MAX_LOG_BYTES: usize = 64 << 20;
+/// Small entries take far more room in the files than in memory, so it is also compacted once that is this much.
+const MAX_PADDING_BYTES: usize = 4 << 20;
 
 pub(crate) async fn run(
     raft: Raft,
@@ -25,7 +27,9 @@ pub(crate) async fn run(
         let asked = tokio::time::timeout(CHECK_INTERVAL, requests.notified()).await.is_ok();
         // A large snapshot is worth writing again only once the log has outgrown it.
         let snapshot_bytes = store.snapshot().map_or(0, |snapshot| snapshot.snapshot.len());
-        if asked || store.log_bytes() > MAX_LOG_BYTES.max(snapshot_bytes) {
+        let is_large = store.log_bytes() > MAX_LOG_BYTES.max(snapshot_bytes)
+            || store.padding_bytes() > MAX_PADDING_BYTES.max(snapshot_bytes);
+        if asked || is_large {
             raft.trigger().snapshot().await?;
             // Followers that are in touch can meanwhile finish from the log. It also limits how often snapshots are taken.
             tokio::time::sleep(timers.contact()).await;

@@ -18,6 +18,9 @@ pub struct Config {
     /// majority. If the word is wrong, committed commands can be lost. Give it for one start only. A node with an empty
     /// log refuses it. It begins a new history of the log, and so causes an election.
     pub trust_disk: bool,
+    /// The operator's word that entries which the logs lack may be given up. It too begins a new history, so that no
+    /// later entry gets the id of one of those.
+    pub accepts_loss: bool,
     pub timers: Timers,
 }
 

@@ -36,6 +36,8 @@ pub struct Logs {
     /// The voters with empty folders, if they are a majority and this node is one of them. The best log may then lack
     /// entries that were committed, and only the owner can know.
     pub emptied: Vec<NodeId>,
+    /// Whether a majority of the voters have empty folders, with or without this node.
+    pub are_most_lost: bool,
     /// If an operator has had this node trust its disk: the term in which it would go on.
     pub trusted_in_term: Option<u64>,
 }

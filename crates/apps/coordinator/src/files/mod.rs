@@ -27,7 +27,7 @@ use tokio::sync::{Semaphore, watch};
 use tokio::time::Instant;
 use tracing::warn;
 use wardround_chunks::{ChunkStore, Error, Object};
-use wardround_disk::Disk;
+use wardround_disk::{Disk, Fault};
 use wardround_identity::Digest;
 use wardround_ledger::Cursors;
 use wardround_net::blocking;
@@ -151,8 +151,8 @@ impl Files {
     }
 
     /// What this node tells a peer that asks for its files. `is_complete` is read first, since the files come before it.
-    pub fn list(&self, is_complete: bool) -> FileList {
-        FileList { is_complete, files: self.on_disk(), removed: self.0.peers.removed() }
+    pub fn list(&self, is_complete: bool, audit_lines: u64) -> FileList {
+        FileList { is_complete, files: self.on_disk(), removed: self.0.peers.removed(), audit_lines }
     }
 
     /// Changes when a file has been written, or found damaged.
@@ -258,7 +258,7 @@ impl Files {
         self.0.changes.send_replace(());
     }
 
-    /// Does work that writes to the store. If the disk fails it, the node stops, unless the disk is only full.
+    /// Does work that writes to the store. If the disk is broken, the node stops.
     async fn change<T: Send + 'static>(
         &self,
         work: impl FnOnce(&ChunkStore) -> Result<T, Error> + Send + 'static,
@@ -266,7 +266,7 @@ impl Files {
         let files = self.clone();
         blocking(move || {
             work(&files.0.store).map_err(|error| {
-                if matches!(&error, Error::Disk(error) if error.kind() != io::ErrorKind::StorageFull) {
+                if error.fault() == Some(Fault::Broken) {
                     files.0.failure.send_replace(Some(error.to_string()));
                 }
                 error.into()
@@ -348,12 +348,6 @@ impl Index {
 pub fn checked(hash: Digest, bytes: impl Into<Bytes>) -> io::Result<Bytes> {
     let bytes = bytes.into();
     if Digest::of_large(&bytes) == hash { Ok(bytes) } else { Err(mismatch()) }
-}
-
-/// Whether the error means that the machine is short of a resource. Such an error says nothing about the file, of which
-/// there may be no other copy.
-pub fn is_shortage(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::OutOfMemory | io::ErrorKind::ResourceBusy)
 }
 
 pub fn mismatch() -> io::Error {

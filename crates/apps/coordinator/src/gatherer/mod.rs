@@ -56,7 +56,7 @@ impl Gatherer {
         };
         let (outcome, committed) = oneshot::channel();
         let begin = || {
-            tokio::spawn(self.clone().commit_answers(round, at_once));
+            self.log.tasks.spawn("commits answers", self.clone().commit_answers(round, at_once));
             Vec::new()
         };
         let answer = Held { command, since: Instant::now(), outcome };

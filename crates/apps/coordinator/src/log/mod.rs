@@ -4,6 +4,7 @@
 //! gives access to Raft or to the audit log, so the few parts that steer Raft hold the `Replica` too, and those that read
 //! or sign audit lines hold the `Machine`.
 
+mod tasks;
 mod view;
 
 use std::ops::Deref;
@@ -12,7 +13,7 @@ use std::sync::Arc;
 use anyhow::{Result, bail};
 use tokio::time::{Instant, sleep, timeout_at};
 use wardround_identity::{Kit, Role};
-use wardround_ledger::{Command, Entry, Ledger, Outcome};
+use wardround_ledger::{Command, Entry, Ledger, Outcome, Rejection};
 use wardround_protocol::{Authorship, Timing};
 use wardround_replica::{Timers, Unavailable};
 
@@ -55,11 +56,14 @@ impl Log {
             .await
     }
 
-    /// Proposes until there is an outcome, however long that takes.
+    /// Proposes until there is an outcome, however long that takes. A command that no entry can hold is rejected.
     pub async fn insist(&self, command: Command) -> Outcome {
         loop {
             match self.propose(command.clone()).await {
                 Ok(outcome) => return outcome,
+                Err(error @ Unavailable::TooLarge) => {
+                    return Outcome::Rejected(Rejection::BeyondLimits(error.to_string()));
+                }
                 Err(_) => sleep(self.timing.retry_pause()).await,
             }
         }
@@ -123,7 +127,7 @@ impl Log {
             let now = Instant::now();
             let deadline = *deadline.get_or_insert(now + self.timing.election());
             let next_try = match trouble {
-                _ if now >= deadline => return Err(trouble),
+                _ if now >= deadline || trouble == Unavailable::TooLarge => return Err(trouble),
                 // Only a change of status can help.
                 Unavailable::NoLeader => deadline,
                 _ => deadline.min(now + self.timing.retry_pause()),
@@ -143,7 +147,14 @@ pub fn founding(kit: &Kit, trust_disk: bool) -> Result<wardround_replica::Config
     }
     let ids = |voter| kit.nodes.iter().filter(|node| node.voter == voter).map(|node| node.id).collect();
     let timers = Timers::for_round_trip(Timing::of(kit).round_trip());
-    Ok(wardround_replica::Config { id, voters: ids(true), learners: ids(false), trust_disk, timers })
+    Ok(wardround_replica::Config {
+        id,
+        voters: ids(true),
+        learners: ids(false),
+        trust_disk,
+        accepts_loss: false,
+        timers,
+    })
 }
 
 #[cfg(test)]

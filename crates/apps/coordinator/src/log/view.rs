@@ -11,6 +11,7 @@ use wardround_ledger::{BootId, Cursors, Ledger};
 use wardround_protocol::{ClusterConfig, RoundId, Stage, Timing};
 use wardround_replica::{Replica, Status};
 
+use super::tasks::Tasks;
 use crate::machine::Machine;
 use crate::signals::Signals;
 
@@ -21,6 +22,7 @@ pub struct LogView {
     pub boot_id: BootId,
     pub clock: Clock,
     pub timing: Timing,
+    pub tasks: Tasks,
     started: Instant,
     pub(super) machine: Arc<Machine>,
     pub(super) replica: Replica<Machine>,
@@ -32,6 +34,7 @@ impl LogView {
             boot_id,
             clock: kit.clock.clone(),
             timing: Timing::of(kit),
+            tasks: Tasks::default(),
             started: Instant::now(),
             machine,
             replica,

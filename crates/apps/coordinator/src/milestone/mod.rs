@@ -33,6 +33,8 @@ pub(crate) use self::store::{Milestone, Record};
 pub const HEADER: HeaderName = HeaderName::from_static("wardround-milestone");
 /// An operator puts this file in a data folder to give up whatever that node's kit records. It serves for one start.
 pub const ACCEPT_LOSS: &str = "accept-loss";
+/// `wardround migrate` leaves its result in this file of a data folder.
+pub const MIGRATION: &str = "migration";
 /// A power cut can take back this much of a milestone. A sync for each one would slow every round.
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -43,6 +45,8 @@ pub struct Milestones {
     store: MilestoneStore,
     /// The milestone that the kit had at the start, even if an operator has given it up.
     found: Option<Milestone>,
+    /// Whether `wardround migrate` has given the folder its log, and no operator has vouched for it since.
+    is_migrated: bool,
     state: Mutex<State>,
 }
 
@@ -99,7 +103,14 @@ impl Milestones {
                 "the kit's milestone.json is damaged, so this node starts only if other kits speak for the logs"
             );
         }
-        Ok(Self { this_node, store, found, state: Mutex::new(State { at_start, ..State::default() }) })
+        let is_migrated = disk.list()?.iter().any(|name| name == MIGRATION) && !at_start.is_given_up();
+        Ok(Self {
+            this_node,
+            store,
+            found,
+            is_migrated,
+            state: Mutex::new(State { at_start, ..State::default() }),
+        })
     }
 
     /// Takes note that Raft is about to start from these logs. It may block.
@@ -178,6 +189,10 @@ impl Milestones {
             unsure: logs.emptied.iter().copied().filter(|node| !is_sure(node)).collect(),
             foreign: foreign_kits(&records, cluster, logs),
         };
+        // A migration gives a majority the same log. One that is alone may have come from reports that were out of date.
+        if self.is_migrated && logs.last.term == 0 && logs.are_most_lost {
+            now.unsure.push(self.this_node);
+        }
         let is_allowed = now == Objections::default();
         // This wait needs no operator, since it ends when that replica has copied the restored log.
         if logs.emptied.iter().any(|node| records.get(node).is_some_and(|it| it.follows_a_restore)) {
@@ -260,7 +275,7 @@ fn foreign_kits(records: &BTreeMap<NodeId, &Record>, cluster: &str, logs: &Logs)
     if logs.is_new || logs.last.term > 0 && foreign.len() > own { foreign } else { Vec::new() }
 }
 
-fn accepts_loss(disk: &Disk) -> io::Result<bool> {
+pub fn accepts_loss(disk: &Disk) -> io::Result<bool> {
     Ok(disk.list()?.iter().any(|name| name == ACCEPT_LOSS))
 }
 

@@ -116,6 +116,7 @@ impl Monitor {
             in_touch: replica.in_touch,
             term: replica.term,
             sick_nodes: self.gossip.vitals.sick_nodes(),
+            cannot_finish: study.map(|it| self.gossip.vitals.unable_to_finish(it.digest)).unwrap_or_default(),
             cannot_validate: study
                 .map(|study| self.gossip.vitals.unable_to_validate(study.digest))
                 .unwrap_or_default(),

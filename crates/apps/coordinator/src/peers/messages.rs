@@ -52,6 +52,8 @@ pub struct FileList {
     pub files: BTreeSet<Digest>,
     /// The nodes that it knows to be removed. Whoever copies the files must not pass them on to these.
     pub removed: BTreeSet<NodeId>,
+    /// The length of its ledger's audit log, which shows how far that ledger has come.
+    pub audit_lines: u64,
 }
 
 /// Names a range of a batch.

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use wardround_identity::Digest;
 use wardround_ledger::NodeId;
-use wardround_protocol::{CannotValidate, Sickness, Timing};
+use wardround_protocol::{CannotFinish, CannotValidate, RoundId, Sickness, Timing};
 
 /// A wait, and how it compares with what such a wait may take in a healthy cluster.
 #[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd, Serialize, Deserialize)]
@@ -46,6 +46,8 @@ pub struct Condition {
     pub cannot_validate: BTreeMap<Digest, String>,
     /// For how many running studies the last run of its `--validate` command hung.
     pub hung_validations: usize,
+    /// The studies whose sealed round it has long failed to finish as the leader, each with the last error.
+    pub cannot_finish: BTreeMap<Digest, String>,
 }
 
 /// The kinds of call that are made all the time, and so can show whether a link works.
@@ -62,6 +64,14 @@ pub struct Vitals {
     own: Mutex<Condition>,
     heard: Mutex<BTreeMap<NodeId, (Instant, Condition)>>,
     calls: Mutex<BTreeMap<(NodeId, Probe), Calls>>,
+    failed_finishes: Mutex<BTreeMap<RoundId, FailedFinish>>,
+}
+
+/// This node's failures to finish one round.
+struct FailedFinish {
+    first: Instant,
+    last: Instant,
+    error: String,
 }
 
 #[derive(Default)]
@@ -84,7 +94,13 @@ impl Lag {
 impl Vitals {
     pub fn new(node: NodeId, timing: Timing) -> Self {
         let own = Mutex::new(Condition { node, ..Condition::default() });
-        Self { timing, own, heard: Mutex::default(), calls: Mutex::default() }
+        Self {
+            timing,
+            own,
+            heard: Mutex::default(),
+            calls: Mutex::default(),
+            failed_finishes: Mutex::default(),
+        }
     }
 
     pub fn own(&self) -> Condition {
@@ -119,6 +135,29 @@ impl Vitals {
         let unable = |mut condition: Condition| {
             Some(CannotValidate { node: condition.node, reason: condition.cannot_validate.remove(&study)? })
         };
+        let mut all = Vec::from_iter(self.of_peers().into_iter().chain([self.own()]).filter_map(unable));
+        all.sort_by_key(|unable| unable.node);
+        all
+    }
+
+    pub fn note_failure_to_finish(&self, round: RoundId, error: String) {
+        let (mut all, last) = (self.failed_finishes.lock(), Instant::now());
+        let first = all.get(&round).map_or(last, |earlier| earlier.first);
+        all.insert(round, FailedFinish { first, last, error });
+    }
+
+    /// The value of [`Condition::cannot_finish`]. Failures count once they have gone on for longer than an outage.
+    pub fn lasting_failures(&self, has_ended: impl Fn(RoundId) -> bool) -> BTreeMap<Digest, String> {
+        let mut all = self.failed_finishes.lock();
+        all.retain(|&round, _| !has_ended(round));
+        let lasting = all.iter().filter(|(_, it)| it.last - it.first > self.timing.outage());
+        lasting.map(|(round, it)| (round.study, it.error.clone())).collect()
+    }
+
+    /// The replicas that have long failed to finish this study's round, this node included, by id.
+    pub fn unable_to_finish(&self, study: Digest) -> Vec<CannotFinish> {
+        let unable =
+            |mut it: Condition| Some(CannotFinish { node: it.node, error: it.cannot_finish.remove(&study)? });
         let mut all = Vec::from_iter(self.of_peers().into_iter().chain([self.own()]).filter_map(unable));
         all.sort_by_key(|unable| unable.node);
         all

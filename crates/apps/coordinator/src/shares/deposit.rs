@@ -42,7 +42,7 @@ impl Shares {
         };
         let (stored, check) = oneshot::channel();
         let begin = || {
-            tokio::spawn(self.clone().make_files(round, holders));
+            self.log.tasks.spawn("stores shares", self.clone().make_files(round, holders));
             Vec::new()
         };
         self.deposits.0.lock().entry(round).or_insert_with(begin).push((table, stored));

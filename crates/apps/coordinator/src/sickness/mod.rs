@@ -124,6 +124,10 @@ impl Watchdog {
                 applied_entries: self.replica.applied_entries(),
                 cannot_validate: self.validator.obstacles(),
                 hung_validations: self.validator.hung_runs(),
+                cannot_finish: self
+                    .gossip
+                    .vitals
+                    .lasting_failures(|round| self.log.cursors().borrow().has_ended(round)),
             };
             own.majority_lag = rule::majority_lag(&replicas, peers.iter().chain([&own]));
             let broken_links = links_later_than(timing.silence().max(self.queueing()));

@@ -48,13 +48,14 @@ pub fn majority_lag<'a>(
 /// The peers that should lead in this node's place, although it is not sick. If there are none it keeps the lead, so the log,
 /// operators and the other studies go on.
 ///
-/// One kind can validate more studies. Among equals, one whose command has not hung is better, because a command that has
+/// One kind can validate more studies. Among equals, one that has not yet failed to finish a round is better. So is one whose command has not hung, because a command that has
 /// hung gets ten times as long in its next run.
 ///
 /// The other kind has more working links. A leader's `broken_links` make its followers late, so that there may be no prompt
 /// majority, and no node steps aside.
 pub fn better_leaders(own: &Condition, broken_links: usize, peers: &[Condition]) -> BTreeSet<NodeId> {
-    let troubles = |node: &Condition| (node.cannot_validate.len(), node.hung_validations);
+    let troubles =
+        |node: &Condition| (node.cannot_validate.len(), node.cannot_finish.len(), node.hung_validations);
     let lacks_links = broken_links > 0 && own.majority_lag.is_none_or(|lag| lag > MARGIN);
     let is_better = |peer: &&Condition| match lacks_links {
         true => peer.lag <= 1.0 && peer.late_links < broken_links,
@@ -103,7 +104,11 @@ impl Judge {
 mod tests {
     use Comparison::{Alone, Late, Needed, Prompt};
 
+    use wardround_identity::Digest;
+    use wardround_protocol::RoundId;
+
     use super::*;
+    use crate::peers::vitals::Vitals;
 
     const LOOK: Duration = Duration::from_millis(200);
 
@@ -137,6 +142,12 @@ mod tests {
         for lags in [[50.0; 3], [0.1, 50.0, 50.0], [2.0, 2.0, 6.0], [0.001, 0.001, 0.9]] {
             assert_eq!(compare(lags), [Prompt; 3]);
         }
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: slow-node-stays")]
+    fn a_node_that_is_fifty_times_slower_than_its_peers_is_late() {
+        assert_eq!(compare([0.01, 0.01, 0.5])[2], Late, "known issue: slow-node-stays: it keeps its work");
     }
 
     #[test]
@@ -187,6 +198,29 @@ mod tests {
         assert!(heirs(Some(0.1), 2).is_empty());
         // A dead node costs every other one link.
         assert!(heirs(Some(20.0), 1).is_empty());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_leader_that_keeps_failing_to_finish_a_round_hands_over_to_one_that_has_not() {
+        let (vitals, round) =
+            (Vitals::new(1, Timing::default()), RoundId { study: Digest::default(), number: 7 });
+        let condition = |node, has_ended: bool| Condition {
+            node,
+            is_working: true,
+            cannot_finish: vitals.lasting_failures(|_| has_ended),
+            ..Condition::default()
+        };
+        let fresh = condition(3, false);
+        for second in 0..=11 {
+            assert!(condition(1, false).cannot_finish.is_empty(), "after {second} s");
+            vitals.note_failure_to_finish(round, "no room".into());
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        let peers = [condition(2, false), fresh];
+        assert_eq!(Vec::from_iter(better_leaders(&condition(1, false), 0, &peers)), [3]);
+        vitals.set_own(condition(1, false));
+        assert!(vitals.unable_to_finish(round.study)[0].to_string().contains("no room"));
+        assert!(better_leaders(&condition(1, true), 0, &peers).is_empty());
     }
 
     #[test]

@@ -14,6 +14,7 @@ use crate::cluster_id::ClusterId;
 pub use crate::format::MIGRATING;
 use crate::log;
 pub use crate::machine::authority;
+pub use crate::milestone::MIGRATION;
 
 /// Puts the ordinary files in which old releases kept models into the chunk store. It replaces one file at a time, so it
 /// needs room for one more, and if it is cut short it can be done again. `progress` is told how many of all are done.

@@ -26,6 +26,7 @@ impl Scene<'_> {
             self.nodes_down(),
             self.nodes_sick(),
             self.cannot_validate(),
+            self.cannot_finish(),
             self.disks(),
             self.inquests(),
             self.convictions(),
@@ -100,6 +101,14 @@ impl Scene<'_> {
             Some(_) => concern(true, Critical, "StudyStalled", text),
             None => concern(!text.is_empty(), Warning, "NodeSick", text),
         }
+    }
+
+    fn cannot_finish(&self) -> Option<Concern> {
+        let unable = self.look.status.cannot_finish.iter();
+        let sentences =
+            unable.map(|it| format!("Node {} keeps failing to finish this round: {}.", it.node, it.error));
+        let text = Vec::from_iter(sentences).join(" ");
+        concern(!text.is_empty(), Critical, "StudyStalled", text)
     }
 
     fn unequal_weights(&self) -> Option<Concern> {

@@ -180,7 +180,7 @@ fn no_flipped_bit_is_served_and_each_is_mended_while_running_or_at_the_next_star
     let mut node = Node::with(&log(7));
     let whole = node.files();
     for (file, bytes) in FILES.into_iter().zip(&whole) {
-        for at in 0..bytes.len() {
+        for (at, &byte) in bytes.iter().enumerate() {
             node.edit(file, |bytes| bytes[at] ^= 1 << (at % 8));
             let noticed = count_damaged_answers(&node.store, 7);
             assert!(noticed > 0 || file == "audit.index");
@@ -191,7 +191,7 @@ fn no_flipped_bit_is_served_and_each_is_mended_while_running_or_at_the_next_star
 
             node.edit(file, |bytes| bytes[at] ^= 1 << (at % 8));
             node.restart();
-            assert_eq!(node.catch_up(7), u64::from(file == "audit.jsonl" && bytes[at] != b'\n'));
+            assert_eq!(node.catch_up(7), u64::from(file == "audit.jsonl" && byte != b'\n'));
             assert_eq!(node.files(), whole, "byte {at} of {file}");
         }
     }

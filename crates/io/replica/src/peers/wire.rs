@@ -72,7 +72,7 @@ pub(crate) struct Answer {
     pub members: Members,
     /// The farewells that this process has been given.
     pub farewells: BTreeMap<NodeId, Farewell>,
-    /// Whether `caught_up` rests only on a witness. The voter is still at the gate, where that may yet prove void.
+    /// Whether `caught_up` rests only on a witness or a farewell. The voter is still at the gate, where that may yet prove void.
     pub is_unconfirmed: bool,
 }
 

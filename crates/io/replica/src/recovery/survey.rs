@@ -22,6 +22,13 @@ pub(super) struct Survey {
     answers: BTreeMap<NodeId, Answer>,
 }
 
+/// See [`crate::Logs::emptied`] and [`crate::Logs::are_most_lost`].
+#[derive(Default)]
+pub(super) struct Losses {
+    pub emptied: Vec<NodeId>,
+    pub are_most: bool,
+}
+
 impl Survey {
     pub fn new(me: NodeId, own: Answer, evidence: Option<Evidence>) -> Self {
         Self { me, own, evidence, answers: BTreeMap::new() }
@@ -36,6 +43,10 @@ impl Survey {
         }
         self.answers.insert(peer, answer);
         Ok(())
+    }
+
+    pub fn answers(&self) -> &BTreeMap<NodeId, Answer> {
+        &self.answers
     }
 
     pub fn members(&self) -> &Members {
@@ -79,11 +90,11 @@ impl Survey {
         self.own.is_lost() && !self.is_new() && self.members().electorates.iter().any(has_lost_most)
     }
 
-    /// The voters of that majority, or nobody if there is none.
-    pub fn emptied(&self) -> Vec<NodeId> {
+    pub fn losses(&self) -> Losses {
         let voters = self.members().voters();
         let lost = self.lost_logs().chain([self.me]);
-        lost.filter(|node| self.follows_survivors() && voters.contains(node)).collect()
+        let emptied = lost.filter(|node| self.follows_survivors() && voters.contains(node)).collect();
+        Losses { emptied, are_most: self.lost_among(&voters) > voters.len() / 2 }
     }
 
     /// The voters with damaged logs, if this node is one of a majority whose logs are empty or only partly refilled. The

@@ -92,6 +92,11 @@ impl Image {
         self.entries(self.covered().map_or(0, |covered| covered.index + 1)..).map(weight_bytes).sum()
     }
 
+    /// How many entries no snapshot covers.
+    pub fn log_entries(&self) -> usize {
+        self.entries(self.covered().map_or(0, |covered| covered.index + 1)..).count()
+    }
+
     pub fn append(&mut self, entries: impl IntoIterator<Item = Entry>) {
         for entry in entries {
             self.change_from(entry.log_id.index);
@@ -117,7 +122,15 @@ impl Image {
         self.memberships = self.memberships.split_off(&(last.index + 1));
     }
 
+    /// An entry that a snapshot covers, and that has a later term than the snapshot's last, was never committed. It goes in
+    /// the same write, since after a crash Raft would take a log that ends with it for better than the snapshot.
     pub fn keep_snapshot(&mut self, snapshot: Snapshot) {
+        let stale = snapshot.meta.last_log_id.and_then(|covered| {
+            self.entries(..=covered.index)
+                .find(|entry| entry.log_id > covered)
+                .map(|entry| entry.log_id.index)
+        });
+        stale.into_iter().for_each(|index| self.truncate_from(index));
         self.keep_own_snapshot(snapshot);
         self.snapshot_changed = true;
     }

@@ -206,6 +206,11 @@ impl LogStore {
         self.state().image.log_bytes()
     }
 
+    /// The most room that padding takes in each file, since every write begins a page.
+    pub fn padding_bytes(&self) -> usize {
+        self.state().image.log_entries() * seal::PAGE_BYTES
+    }
+
     pub fn set_vote(&self, vote: Vote) {
         self.state().image.head.vote = Some(vote);
     }

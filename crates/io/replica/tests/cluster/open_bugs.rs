@@ -40,3 +40,27 @@ async fn an_old_disk_does_not_vote_beside_a_replica_that_missed_a_forced_start()
     let votes = timeout(10 * A_WHILE, cluster.until_status(b, |status| !status.recovering)).await.is_ok();
     assert!(!votes, "known issue: forced-start-leaves-a-proof: a disk that lacks command 1 may vote");
 }
+
+/// Nothing outside the disk remembers here, as when a machine's kit is put back with its data after a reboot.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: restored-machines-reuse-ids")]
+async fn entries_after_a_return_to_an_old_disk_get_ids_that_no_given_up_entry_has() {
+    let cluster = Cluster::running(1).await;
+    cluster.kill(1).await;
+    let backup = cluster.back_up(1);
+    let term_of = async |command| {
+        cluster.lose_power(1);
+        cluster.start(1);
+        cluster.commit(1, command).await;
+        let term = cluster.replica(1).status().borrow().term;
+        cluster.kill(1).await;
+        term
+    };
+    let given_up = term_of(1).await;
+    cluster.roll_back(1, &backup);
+    assert_ne!(
+        term_of(2).await,
+        given_up,
+        "known issue: restored-machines-reuse-ids: two entries have one id"
+    );
+}

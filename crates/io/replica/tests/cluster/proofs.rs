@@ -38,6 +38,27 @@ async fn with_one_of_three_gone_the_others_may_reboot_in_turn() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn with_one_of_five_gone_three_others_may_stop_cleanly_and_start_together() {
+    for reboots in [false, true] {
+        let cluster = Cluster::running(5).await;
+        cluster.kill(5).await;
+        // Each leaves its farewell with node 4, which keeps running.
+        cluster.network.cut(&[1], &[2, 3]);
+        cluster.network.cut(&[2], &[3]);
+        for id in 1..=3 {
+            cluster.stop(id).await;
+            if reboots {
+                cluster.lose_power(id);
+            }
+        }
+        cluster.network.heal();
+        (1..=3).for_each(|id| cluster.start(id));
+        cluster.commit(1, 1).await;
+        cluster.agree().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_farewell_does_not_cover_an_older_disk() {
     let cluster = Cluster::running(3).await;
     let [a, b, c] = cluster.roles().await;

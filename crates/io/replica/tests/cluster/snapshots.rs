@@ -22,6 +22,16 @@ async fn a_log_that_grows_large_is_compacted_unasked() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_log_of_many_small_entries_is_compacted_unasked() {
+    let cluster = Cluster::running(1).await;
+    for id in 1..=1100 {
+        cluster.commit(1, id).await;
+    }
+    let is_small = || cluster.folder(1).join("log.wal").metadata().unwrap().len() < 4 << 20;
+    cluster.until("a compaction", async || is_small().then_some(())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_node_answers_probes_while_its_restore_hangs() {
     let cluster = Cluster::running(3).await;
     cluster.up().into_iter().for_each(|id| cluster.replica(id).compact());

@@ -15,6 +15,7 @@ use wardround_disk::Disk;
 use wardround_identity::Name;
 use wardround_net::blocking;
 use wardround_protocol::Timing;
+use wardround_trainer::Watchdog;
 
 use crate::files::Content;
 use crate::peers::vitals::Lag;
@@ -126,15 +127,15 @@ impl Runner {
             file = blocking(move || scratch.timed(piece.len(), || file.write_all(&piece)).map(|()| file))
                 .await?;
         }
-        Command::new(&self.program)
+        // A run that is broken off must take along whatever the command has started.
+        let (group, mut command) = (Watchdog::start()?, Command::new(&self.program));
+        command
             .args(&self.arguments)
             .arg(&path)
             .env("WARDROUND_STUDY", study.as_str())
             .env("WARDROUND_VERSION", version.to_string())
-            .stdin(Stdio::null())
-            .kill_on_drop(true)
-            .status()
-            .await
+            .stdin(Stdio::null());
+        group.spawn(&mut command)?.wait().await
     }
 }
 
@@ -189,6 +190,27 @@ mod tests {
         }
         assert_eq!(are_late, [false, false, true, false, false]);
         assert_eq!(runner.lag(), Lag::default());
+    }
+
+    #[tokio::test]
+    async fn a_run_that_is_broken_off_leaves_no_process_behind() {
+        let (folder, study) = (tempfile::tempdir().unwrap(), "a".parse().unwrap());
+        let lock = folder.path().join("lock");
+        let script = format!("flock {0} sh -c 'touch {0}.held; sleep 60'; true", lock.display());
+        let command = ["sh".into(), "-c".into(), script];
+        let runner = Runner::new(&command, Disk::open(folder.path()).unwrap(), Timing::default()).unwrap();
+        let until = async |holds: &dyn Fn() -> bool| {
+            while !holds() {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        let is_held = || lock.with_extension("held").exists();
+        tokio::select! {
+            _ = runner.run(&study, 1, Content::of_spans(vec!["model".into()]).await.unwrap()) => unreachable!(),
+            () = until(&is_held) => {}
+        }
+        let is_free = || File::open(&lock).unwrap().try_lock().is_ok();
+        timeout(Duration::from_secs(30), until(&is_free)).await.expect("the program still runs");
     }
 
     #[tokio::test(start_paused = true)]

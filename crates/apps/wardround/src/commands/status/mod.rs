@@ -363,6 +363,7 @@ fn cluster(status: &Status) -> String {
     };
     let sick = status.sick_nodes.iter().map(ToString::to_string);
     let troubles = sick.chain(status.cannot_validate.iter().map(ToString::to_string));
+    let troubles = troubles.chain(status.cannot_finish.iter().map(ToString::to_string));
     troubles.fold(lead, |text, trouble| format!("{text}\n         {trouble}"))
 }
 

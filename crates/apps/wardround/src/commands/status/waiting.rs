@@ -143,7 +143,7 @@ fn advice_on_empty_folders(kits_unsure: &BTreeSet<u64>) -> String {
     let nodes = names(kits_unsure);
     format!(
         "The cluster waits for an operator: most replicas have empty data folders, and the other disks may lack saved versions. \
-         The kit of {nodes} cannot rule that out, because it is read-only or a fresh copy, or its machine has rebooted.\n\
+         The kit of {nodes} cannot rule that out, as when it is read-only or a copy, or after a reboot or a migration.\n\
          Check that every replica's volume is mounted and that --data names its own folder, and restart it.\n\
          If those disks are gone for good, put an empty file `accept-loss` in the data folder of {nodes}, and restart each. \
          See \"When most disks are lost\" in docs/runbook.md."

@@ -129,9 +129,29 @@ impl Cluster {
 }
 
 impl Voter {
-    /// Whether the voter is at the gate, with a witness that holds as far as it knows.
+    /// Whether the voter is at the gate, with a claim that holds by the answers that it has heard.
     pub fn is_witnessed(&self, me: Id) -> bool {
-        self.own.claim.is_some() && self.evidence(me).claim(&BTreeMap::new()).is_some()
+        let has_shown_farewell = self.peers.iter().any(|peer| peer.farewell.is_shown);
+        if self.own.claim.is_none() && !has_shown_farewell {
+            return false;
+        }
+        let farewell = self.own.left.map(|(disk, incarnation)| {
+            (me.into(), Farewell { incarnation: incarnation.into(), disk: disk.fingerprint() })
+        });
+        let is_probing = self.own.recovery == Recovery::Probing;
+        let heard = (0..).zip(self.peers).filter(|(_, peer)| is_probing && peer.answer != Answered::NotYet);
+        let answers = heard.map(|(id, peer)| {
+            let answer = Answer {
+                position: Position::default(),
+                caught_up: matches!(peer.answer, Answered::Witnessed | Answered::CaughtUp),
+                is_unconfirmed: false,
+                is_damaged: false,
+                members: Members::default(),
+                farewells: farewell.filter(|_| peer.farewell.is_shown).into_iter().collect(),
+            };
+            (id, answer)
+        });
+        self.evidence(me).claim(&BTreeMap::from_iter(answers)).is_some()
     }
 
     /// Takes over the claim of the witness that was left behind, if that is about this disk.

@@ -43,6 +43,21 @@ async fn all_that_was_flushed_survives_power_loss() {
     assert_eq!(reopened(&path).await, flushed);
 }
 
+/// Raft purges the log only after the snapshot is on disk.
+#[tokio::test]
+async fn a_crash_after_a_snapshot_has_arrived_leaves_no_shorter_tail_of_a_later_term() {
+    let root = tempfile::tempdir().unwrap();
+    let (store, writer) = open(Disk::open(root.path()).unwrap(), 3).await.unwrap();
+    LogStore::append(&store, [entry(1, 0), entry(1, 1), entry(5, 2)]);
+    let meta = SnapshotMeta { last_log_id: Some(LogId::new_term_index(4, 9)), ..SnapshotMeta::default() };
+    store.keep_snapshot(Snapshot { meta: meta.clone(), snapshot: Bytes::new() });
+    store.flush().await.unwrap();
+    close(writer, root.path()).await;
+    drop(store);
+    let (store, _writer) = open(Disk::open(root.path()).unwrap(), 3).await.unwrap();
+    assert_eq!(store.durable().last, meta.last_log_id);
+}
+
 /// One call fails, as on a full disk, or all from that one on, as in a crash. The power fails then, or after the next start.
 #[tokio::test]
 async fn a_failure_at_any_call_to_the_disk_loses_at_most_the_write_that_it_hit() {
