@@ -254,4 +254,19 @@ mod tests {
             assert!(lines < 1400, "{lines} lines for {reason:?}");
         }
     }
+
+    /// A line has over 200 bytes, and every node keeps it for good.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue: member-fills-the-log")]
+    async fn a_day_of_forbidden_requests_by_a_member_adds_few_lines() {
+        let reason = Refusal::Forbidden;
+        let (mut queue, began, mut lines) = (Queue::new(Pace::of(reason)), Instant::now(), 0);
+        while began.elapsed() < Duration::from_secs(86_400) {
+            queue.add(None, reason);
+            let (written, next_turn) = queue.take();
+            lines += written.len();
+            sleep_until(next_turn).await;
+        }
+        assert!(lines < 10_000, "known issue: member-fills-the-log: it added {lines}");
+    }
 }

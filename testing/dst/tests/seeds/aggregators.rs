@@ -76,6 +76,21 @@ fn an_aggregator_takes_no_noised_upload() {
     assert_paths(&summary, &[], &["aggregator: its sum joined a batch"]);
 }
 
+#[test]
+#[should_panic(expected = "known issue: aggregator-spoils-a-round")]
+fn an_aggregator_that_changes_a_value_costs_no_round() {
+    let summary = sweep(Script::LyingAggregator, 1);
+    let lost = ["aborted: Garbage", "repeated: Wrapped"].map(|path| summary.coverage.seeds_reaching(path));
+    assert!(lost == [0, 0], "known issue: aggregator-spoils-a-round: every site trained again");
+}
+
+#[test]
+#[should_panic(expected = "known issue: aggregator-spoils-a-round")]
+fn an_honest_aggregator_that_restarts_in_a_spoiled_round_is_not_barred() {
+    let barred = sweep(Script::CheatBesideAnEmptyAggregator, 1).coverage.seeds_reaching(NOTHING_SHOWN);
+    assert!(barred == 0, "known issue: aggregator-spoils-a-round: it was barred for showing nothing");
+}
+
 /// Every seed must keep every promise, which includes finishing the study with true steps.
 #[track_caller]
 fn sweep(script: Script, seeds: u64) -> Summary {

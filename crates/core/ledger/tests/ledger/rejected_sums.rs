@@ -89,6 +89,16 @@ fn a_command_that_rejects_everything_for_a_while_leaves_no_site_out_for_long() {
     assert_eq!(study.implicated(), []);
 }
 
+/// Whichever of two poisoners is counted spoils the first attempt at each version. One alone costs seven rounds at most.
+#[test]
+#[should_panic(expected = "known issue: two-poisoners")]
+fn two_sites_that_spoil_first_attempts_are_found() {
+    let mut study = Study::new(12, 12, 8);
+    study.save(40, |sites, attempt| attempt == 0 && [2, 9].iter().any(|site| sites.contains(site)));
+    let lost = study.rejected;
+    assert!(lost <= 2 * 8, "known issue: two-poisoners: they cost {lost} rounds in 40 versions");
+}
+
 /// A study in which every invited site answers at once, and the leader decides all else.
 struct Study {
     rig: Rig,

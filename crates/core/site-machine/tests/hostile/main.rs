@@ -8,6 +8,7 @@ mod framing;
 mod inquest;
 mod noise;
 mod old_key;
+mod open_bugs;
 mod plans;
 #[path = "../play/mod.rs"]
 mod play;

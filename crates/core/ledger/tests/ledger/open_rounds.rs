@@ -1,0 +1,108 @@
+//! Open bugs in how a round waits, and whom it counts. `journal/bug-NAME.md` has the cause of each.
+
+use std::time::Duration;
+
+use wardround_fixtures::CurrentStudy;
+use wardround_ledger::{Decision, Outcome};
+use wardround_protocol::{Operation, RoundLimits, Settings, SiteMessage, Stage, Steering, wanted_holders};
+use wardround_secagg::{chance_of_too_few_holders, default_colluders};
+
+use crate::late_sites::timed;
+use crate::rig::*;
+
+const TIME_BOX: Duration = Duration::from_secs(100);
+
+#[test]
+#[should_panic(expected = "known issue: revoked-after-the-opening")]
+fn a_site_that_is_revoked_before_a_version_is_saved_is_not_in_it() {
+    let mut rig = Rig::at(Stage::Unmask);
+    let new = rig.send_releases(0..INVITED).new_version(&[0, 1]);
+    assert_eq!(rig.operate(Operation::Revoke(name(0))), Outcome::Done);
+    rig.decide(Decision::Save(new));
+    let saved = rig.ledger.study().unwrap().counted_updates(&name(0)).last_saved;
+    assert!(saved.is_none(), "known issue: revoked-after-the-opening: it is in version {saved:?}");
+}
+
+/// The box is one second, and the charter has the default limits.
+#[test]
+#[should_panic(expected = "known issue: required-site-missing")]
+fn a_round_that_needs_every_site_is_aborted_within_an_hour_of_losing_one() {
+    let mut rig = Rig::signed(5, 5, |charter| charter.round_limits = Some(RoundLimits::default()));
+    rig.play_until(Stage::Upload);
+    rig.accept(0..4);
+    let is_open = Leader::new(0..4).never_decides(&rig);
+    assert!(!is_open, "known issue: required-site-missing: the round is still open");
+}
+
+/// A third of six sites vanish after their uploads, and then one more. The three that are left are a quorum.
+#[test]
+#[should_panic(expected = "known issue: too-few-holders")]
+fn a_sealed_round_is_saved_while_a_quorum_of_its_sites_is_online() {
+    let mut rig = Rig::sized(6, 3);
+    rig.seal_with(0..6);
+    rig.send_confirmations(0..3);
+    let decided = Leader::new(0..3).within(Duration::from_secs(600), &rig);
+    let is_lost = matches!(decided, Some((_, Decision::Abort(_))));
+    assert!(!is_lost, "known issue: too-few-holders: {decided:?}");
+}
+
+/// Smaller rounds get enough holders for one loss in a thousand.
+#[test]
+#[should_panic(expected = "known issue: too-few-holders")]
+fn a_round_of_3000_sites_mostly_keeps_its_holders_when_a_third_vanish_and_a_tenth_of_the_rest() {
+    let chance = |sites| {
+        let colluders = default_colluders(sites);
+        chance_of_too_few_holders(sites, wanted_holders(sites, colluders), colluders, 0.1)
+    };
+    assert!(chance(300) < 0.001);
+    assert!(chance(3000) < 0.01, "known issue: too-few-holders: the chance of a loss is {}", chance(3000));
+}
+
+/// The site claims the largest weight that the charter allows, and never uploads.
+#[test]
+#[should_panic(expected = "known issue: claimed-records-stretch")]
+fn a_site_that_only_claims_many_records_does_not_hold_a_round_for_five_boxes() {
+    let mut rig = timed(Rig::sized(QUORUM + 1, QUORUM), TIME_BOX);
+    rig.play_until(Stage::Deal);
+    let deal = rig.send_deals(0..QUORUM).deal(QUORUM, |dealing| dealing.weight = 100);
+    assert_eq!(rig.send(QUORUM, SiteMessage::Deal(deal)), Outcome::Done);
+    rig.accept(0..QUORUM);
+    let boxes = Leader::new(0..QUORUM + 1).next(&rig).0 / TIME_BOX.as_millis();
+    assert!(boxes < 5, "known issue: claimed-records-stretch: the round lasted {boxes} boxes");
+}
+
+/// The last site has trained in time. Its node fails, and so does each next one before the site has sent its upload there.
+#[test]
+#[should_panic(expected = "known issue: punctual-site-left-out")]
+fn a_site_gets_the_time_to_leave_the_third_node_that_fails_in_a_round() {
+    let mut rig = timed(Rig::new(), Duration::from_secs(600));
+    // At the default `inclusion`, the last of so few sites would be worth a longer wait anyway.
+    let settings = Settings { inclusion_hundredths: 1, ..rig.ledger.study().unwrap().settings().clone() };
+    assert_eq!(rig.steer(Steering::Amend(settings)), Outcome::Done);
+    rig.play_until(Stage::Upload);
+    rig.accept(0..INVITED - 1);
+    let mut leader = Leader::new(0..INVITED);
+    for fails_at in [599, 670, 740].map(Duration::from_secs) {
+        assert_eq!(leader.within(fails_at - leader.now, &rig), None);
+        leader.node_failed_at = Some(fails_at);
+    }
+    // A site needs 44 s to notice a failure and to move.
+    let decided = leader.within(Duration::from_secs(44), &rig);
+    assert!(decided.is_none(), "known issue: punctual-site-left-out: {decided:?}");
+}
+
+/// Three sites of twelve need 180 s for their transfers, and say so. From the second round on, they are awaited.
+#[test]
+#[should_panic(expected = "known issue: punctual-site-left-out")]
+fn the_first_round_waits_for_a_region_with_thin_links() {
+    let with_limits = Rig::signed(12, 9, |charter| charter.round_limits = Some(RoundLimits::default()));
+    let (mut rig, mut leader) = (timed(with_limits, TIME_BOX), Leader::new(0..12));
+    leader.transfers_s = vec![180; 3];
+    rig.play_until(Stage::Upload);
+    rig.accept(3..12);
+    while let (_, decision @ Decision::SetDeadline(_)) = leader.next(&rig) {
+        rig.order(decision);
+    }
+    let closed_at = leader.now.as_secs();
+    assert!(closed_at >= 180, "known issue: punctual-site-left-out: it closed after {closed_at} s");
+}

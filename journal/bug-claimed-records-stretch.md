@@ -1,0 +1,11 @@
+# A site that claims many records holds a round for ten boxes
+
+**This bug is open.**
+
+**How it shows.** An independent review listed it from reading (K62). One site of five claims the largest weight that the charter allows, and never uploads. The round has its quorum at once, and closes after ten boxes. The wait returns after 1, 2, 4, 8 and 16 misses, and then after every 32.
+
+**The cause.** A site with 30% of the records is worth waiting for, and nobody can check a sample count.
+
+**What a fix would take.** The root would have to sign each site's size, or a site would have to earn its wait by delivering, which leaves out a large hospital that is only slow. Neither was built. `max_samples` limits the claim.
+
+**The test.** `a_site_that_only_claims_many_records_does_not_hold_a_round_for_five_boxes` in [`ledger/open_rounds.rs`](../crates/core/ledger/tests/ledger/open_rounds.rs).

@@ -1,0 +1,11 @@
+# A confined trainer keeps the network, its user's other rights and copies of the kit
+
+**This bug is open.**
+
+**How it shows.** An independent review listed it from reading (K49). With no policy file, a trainer sends bytes to a listener that the test has opened. Even with `network = false`, it reads the site's key from a copy of the kit, and changes a script that its user runs later.
+
+**The cause.** Confinement hides a list of paths, and allows all else, because the agent does not know where a trainer's records, libraries and checkpoints are.
+
+**What a fix would take.** The policy would have to list what a trainer may use, and forbid the network by default. That would stop most existing trainers, and all with ranks on several machines, so it was not done. Use `network = false`, `hide` and the service, which narrows the user's rights.
+
+**The tests.** `test_by_default_a_trainer_cannot_send_records_over_the_network` and `test_a_trainer_cannot_read_a_copy_of_the_kit` and `test_a_trainer_cannot_change_a_script_that_its_user_runs_later` in [`test_open_hospitals.py`](../python/tests/test_open_hospitals.py). The review also says that under Landlock alone a trainer can leave a process behind, if it runs as root or beside another study's trainer. That part has no test.

@@ -1,0 +1,76 @@
+"""Open bugs in what a node keeps, and in what a study waits for. `journal/bug-NAME.md` has each cause."""
+
+import contextlib
+
+from OpenSSL import SSL
+
+import wardround
+from alliance import Alliance
+from cluster import wait_for
+from known_issue import known_issue, promise
+from mishaps import within
+from scripted import SMALL_STEPS, error
+from test_outsiders import get
+
+
+@known_issue("unsaved-sum-on-disk")
+def test_a_copy_of_a_replicas_disk_does_not_give_a_sum_that_is_never_saved(scripted):
+    """The command rejects the new model, so no member ever gets it."""
+    scripted.write(
+        "check.sh",
+        '[ "$WARDROUND_VERSION" = 0 ] && exit\ntouch held\nwhile [ -e hold ]; do sleep 0.1; done\nexit 1',
+    )
+    scripted.write("hold")
+    scripted.node_options = "--validate 'sh check.sh'"
+    scripted.open()
+    assert scripted.sign()
+    scripted.launch()
+    scripted.allow(1)
+    wait_for((scripted.folder / "held").exists, "the validation")
+    found, mean = [], scripted.mean_update(1)
+    for path in scripted.folder.glob("data-*/**/*"):
+        with contextlib.suppress(OSError):
+            if path.stat().st_size == (scripted.folder / "first.safetensors").stat().st_size:
+                found.append((path, wardround.load_model(path)["w"]))
+    (scripted.folder / "hold").unlink()
+    wait_for(lambda: scripted.audit("aborted"), "the rejection")
+    assert scripted.status()["version"] == 0
+    shown = [path for path, weights in found if error(weights, mean) < 0.1]
+    promise(not shown, f"{shown} had the mean of the updates")
+
+
+@known_issue("refusals-lost-at-a-stop")
+def test_every_request_of_a_strangers_flood_is_counted_although_the_node_is_restarted(mishaps):
+    """After a burst of 64 lines, the rest wait five minutes for the line that counts them."""
+    mishaps.start_nodes()
+    mishaps.operate("cluster wait")
+    (mishaps.folder / "elsewhere").mkdir()
+    Alliance(mishaps.folder / "elsewhere")
+    answered = 0
+    while answered < 100:
+        with contextlib.suppress(SSL.Error):
+            answered += get(mishaps, "elsewhere/operator", "/v1/status")[9:12] in ("403", "503")
+    mishaps.end("node-1")
+    mishaps.start_node(1)
+    mishaps.operate("cluster wait")
+    counted = sum(line["count"] for line in mishaps.audit("refused"))
+    promise(counted >= answered, f"the node turned {answered} requests away, and the log counts {counted}")
+
+
+@known_issue("required-site-missing")
+def test_a_study_of_named_sums_goes_on_when_one_of_seven_sites_is_missing(scripted):
+    scripted.open(f"task.add(count=1)\n{SMALL_STEPS}", samples=[100] * 7)
+    scripted.play(1, quorum=4, expected_training_s=5, sums={"count": {"limit": 100}})
+    scripted.end(scripted.audit("saved")[0]["sites"][0])
+    wait_for(lambda: scripted.status()["sites_online"] == 6, "the site to count as offline")
+    goal = scripted.allow(1)
+    is_saved = within(10, lambda: scripted.status()["version"] == goal)
+    promise(is_saved, "it waits, although six sites are online and the quorum is four")
+
+
+@known_issue("few-values-stall")
+def test_a_study_that_blurs_goes_on_with_a_needed_site_whose_few_values_are_large(scripted):
+    """Its steps are signs, and within the limit of 1."""
+    scripted.open('new["w"] += 0.75 * (np.sign if site == 0 else np.tanh)(draw(1000, site))')
+    is_saved = scripted.saves(1, blur=["*"])
+    promise(is_saved, f"the site withdrew as {[line['cause'] for line in scripted.audit('withdrew')]}")

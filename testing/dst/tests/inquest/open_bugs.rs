@@ -1,0 +1,187 @@
+//! Bugs that are still open. Each test asserts the promise, and `journal/bug-NAME.md` has the cause.
+
+use std::time::Duration;
+
+use wardround_fixtures::{CurrentStudy, zeros};
+use wardround_model::{DType, Model};
+use wardround_protocol::{Stage, Standing};
+use wardround_secagg::Side;
+use wardround_site::machine::Memory;
+
+use crate::cheats::spoil_with_one_away;
+use crate::plot::Trick;
+use crate::wraps::BEYOND_ITS_WORDS;
+use crate::*;
+
+const THREE: &str = "invite = 3\nquorum = 3";
+const PRIVACY: &str = "[privacy]\nunit = 'hospital'\nepsilon = 8\ndelta = 1e-6\nclip = 0.01\nuploads = 300";
+/// A fair coin shows one side so many times in a row in one run of a million.
+const TOSSES: usize = 20;
+
+/// The leader adds the true sum to a model of its own choice, and saves the result.
+#[test]
+#[should_panic(expected = "known issue: false-mean")]
+fn a_version_that_is_not_the_mean_is_noticed_by_a_site_or_by_the_auditor() {
+    let mut alliance = Alliance::with_model(3, THREE, zeros(100));
+    alliance.save(1);
+    let tensor = alliance.model.tensors().next().unwrap().0.clone();
+    assert_eq!(tensor.dtype, DType::F32);
+    alliance.model = Model::from_tensors([(tensor, (-0.5f32).to_le_bytes().repeat(100))]).unwrap();
+    // The rig panics if a site accuses the coordinator, or if the log does not verify.
+    alliance.save(2);
+    alliance.export();
+    let (tensor, bytes) = alliance.model.tensors().next().unwrap();
+    let (saved, mean) = (tensor.dtype.values(bytes)[0], f64::from(3.0 * STEP));
+    assert!((saved - mean).abs() < mean, "known issue: false-mean: {saved} was saved in place of {mean}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: side-spoiled")]
+fn a_site_that_spoils_one_side_does_not_choose_the_side_of_the_versions_that_count_it() {
+    let saves_the_spoiled_side = |_| {
+        let mut alliance = noised();
+        alliance.plot = Plot::new([0], Garbage::OneSide(Side::Minus), Defence::Bluff);
+        let side = until_tossed(&mut alliance);
+        let is_saved = is_saved(&mut alliance);
+        assert!(is_saved || side == Side::Minus, "the other side was lost too");
+        is_saved && side == Side::Minus
+    };
+    assert!((0..TOSSES).any(saves_the_spoiled_side), "known issue: side-spoiled: only its choice is saved");
+}
+
+/// The test passes the side on, as a node or an aggregator could. The site then pleads that it has lost its keys.
+#[test]
+#[should_panic(expected = "known issue: side-spoiled")]
+fn a_site_that_is_told_the_side_cannot_choose_that_of_every_version_unnamed() {
+    let (mut alliance, mut saved) = (noised(), Vec::new());
+    while saved.len() < TOSSES {
+        let side = until_tossed(&mut alliance);
+        if side == Side::Minus {
+            lose_state(&mut alliance, 0);
+        }
+        saved.extend(is_saved(&mut alliance).then_some(side));
+    }
+    assert!(
+        saved.contains(&Side::Minus) || alliance.standing(0) != Standing::Clear,
+        "known issue: side-spoiled: all {TOSSES} versions have the side that it chose"
+    );
+}
+
+/// Its state folder is whole.
+#[test]
+#[should_panic(expected = "known issue: reboot-costs-the-round")]
+fn a_needed_site_that_reboots_before_its_upload_does_not_cost_the_others_their_round() {
+    let mut alliance = Alliance::with_model(3, THREE, zeros(100));
+    alliance.run_until(|it| it.ledger.cursor().stage == Stage::Upload);
+    assert_eq!(alliance.ledger.round().unwrap().accepted(), 0);
+    alliance.hospitals[0].reboot();
+    alliance.save(1);
+    assert!(alliance.rounds_lost() == 0, "known issue: reboot-costs-the-round: all three trained again");
+}
+
+/// One holder of three keeps its shares back in about half of the rounds, and is online throughout.
+#[test]
+#[should_panic(expected = "known issue: unnamed-holders")]
+fn a_holder_that_withholds_its_shares_is_named_within_five_lost_rounds() {
+    let mut alliance = noised();
+    alliance.plot = Plot::new([0], Garbage::None, Defence::Bluff);
+    alliance.plot.trick = Some(Trick::RefuseByGuess(Stage::Confirm));
+    while alliance.rounds_lost() < 5 && alliance.standing(0) == Standing::Clear {
+        until_tossed(&mut alliance);
+        is_saved(&mut alliance);
+    }
+    assert!(alliance.standing(0) != Standing::Clear, "known issue: unnamed-holders: its standing is clear");
+}
+
+#[test]
+#[should_panic(expected = "known issue: colluders-cost-rounds")]
+fn four_colluders_that_pass_an_error_along_cost_two_rounds_at_most() {
+    let mut alliance = small_with(ALL_NEIGHBOURS, 0..4, Garbage::Noise, Defence::Relay);
+    alliance.save(1);
+    let lost = alliance.rounds_lost();
+    assert!(lost <= 2, "known issue: colluders-cost-rounds: they cost {lost}");
+}
+
+/// Every site is honest. Each inquest is for a bit that flipped in a node.
+#[test]
+#[should_panic(expected = "known issue: state-lost-twice")]
+fn a_study_goes_on_with_a_needed_site_that_lost_its_state_in_two_spoiled_rounds() {
+    let mut alliance = Alliance::new(3, THREE);
+    alliance.save(1);
+    for _ in 0..2 {
+        alliance.flips = 1;
+        until_inquest(&mut alliance);
+        lose_state(&mut alliance, 0);
+    }
+    alliance.run_for(Duration::from_secs(400));
+    let standing = alliance.standing(0);
+    assert!(alliance.version() > 1, "known issue: state-lost-twice: the study waits for a {standing:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: reboot-before-a-wrap")]
+fn an_honest_site_that_reboots_before_an_honest_wrap_is_not_suspended() {
+    let study = format!("invite = 12\nquorum = 5\ncolluders = 1\n{ALL_NEIGHBOURS}");
+    let mut alliance = Alliance::with_model(12, &study, zeros(120_000));
+    alliance.counts_all = true;
+    alliance.save(3);
+    alliance.hospitals[0].spikes = BEYOND_ITS_WORDS;
+    until_inquest(&mut alliance);
+    alliance.hospitals[0].spikes = 1.0;
+    alliance.hospitals[1].reboot();
+    alliance.save(1);
+    let suspended = alliance.suspended();
+    assert!(suspended.is_empty(), "known issue: reboot-before-a-wrap: {suspended:?} sit out");
+}
+
+#[test]
+#[should_panic(expected = "known issue: spoiler-unnamed")]
+fn a_spoiler_that_hides_behind_an_absent_neighbour_is_convicted_or_suspended() {
+    let mut alliance = small_with(ALL_NEIGHBOURS, [CHEAT], Garbage::Noise, Defence::FalseEdge);
+    spoil_with_one_away(&mut alliance, 1_000_000);
+    alliance.plot.garbage = Garbage::None;
+    alliance.save(2);
+    let named = [alliance.convicted(), alliance.suspended()].concat();
+    assert!(named.contains(&CHEAT), "known issue: spoiler-unnamed: only {named:?} are named");
+}
+
+#[test]
+#[should_panic(expected = "known issue: spoiler-unnamed")]
+fn a_spoiler_that_keeps_silent_does_not_return_to_spoil_another_round() {
+    let mut alliance = Alliance::with_model(9, "invite = 9\nquorum = 4\ncolluders = 1", zeros(100));
+    alliance.save(1);
+    alliance.plot = Plot::new([CHEAT], Garbage::Noise, Defence::Silence);
+    alliance.save(18);
+    let lost = alliance.rounds_lost();
+    assert!(lost == 1, "known issue: spoiler-unnamed: it has spoiled {lost} rounds");
+}
+
+/// Three holders have a threshold of three.
+fn noised() -> Alliance {
+    let mut alliance = Alliance::with_model(3, &format!("{THREE}\n{PRIVACY}"), zeros(100));
+    alliance.counts_all = true;
+    alliance
+}
+
+fn side(alliance: &Alliance) -> Option<Side> {
+    alliance.ledger.round()?.side()
+}
+
+/// Runs until a round has been sealed, and returns its side.
+fn until_tossed(alliance: &mut Alliance) -> Side {
+    alliance.run_until(|it| side(it).is_some());
+    side(alliance).unwrap()
+}
+
+/// Plays the sealed round to its end.
+fn is_saved(alliance: &mut Alliance) -> bool {
+    let version = alliance.version();
+    alliance.run_until(|it| side(it).is_none());
+    alliance.version() > version
+}
+
+fn lose_state(alliance: &mut Alliance, site: usize) {
+    let site = &mut alliance.hospitals[site];
+    (site.stored, site.kept_upload) = (Memory::default(), None);
+    site.reboot();
+}
