@@ -68,5 +68,5 @@ def test_with_noise_an_agent_needs_6_more_bytes_for_each_further_parameter(tmp_p
             scripted.play(1, first, privacy=HOSPITAL, expected_training_s=20, least_training_s=2)
             return agents_peak(scripted)
 
-    each = (peak_with(3_000_000) - peak_with(1_000_000)) / 2_000_000
+    each = (peak_with(4_500_000) - peak_with(500_000)) / 4_000_000
     promise(each <= 6, f"it needs {each:.0f}")
