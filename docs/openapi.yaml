@@ -1000,7 +1000,7 @@ components:
             - {type: object, properties: {fixed: {type: number}}}
             - {type: object, properties: {median: {type: object, properties: {floor: {type: number}, ceiling: {type: number}}}}}
     RetryWait:
-      description: Why the retry rule holds the study up. Only operators and auditors are told. The last five come only with `sites`.
+      description: Why the retry rule holds the study up. Only operators and auditors are told. The last six come only with `sites`.
       type: object
       properties:
         for: {enum: [sites, waiver_after_backup]}
@@ -1010,6 +1010,9 @@ components:
         exposed: {description: The sites that a waiver must name, type: array, items: {$ref: "#/components/schemas/Name"}}
         version: {$ref: "#/components/schemas/Count"}
         repeats_a_saved_step: {type: boolean}
+        changed_terms:
+          description: What may make a site count otherwise than in an opened sum
+          enum: [weights, idle_sites, unrecorded, null]
     Metrics:
       description: An evaluation pooled over three sites or more.
       type: object

@@ -121,6 +121,18 @@ def test_the_attack_on_signs_reads_no_more_than_the_mean_gives_and_a_repeated_ro
     assert error((first + second) / 2, scripted.mean_update(1)) == pytest.approx(0.408, abs=0.03)
 
 
+def test_a_step_that_is_repeated_after_a_restore_has_the_same_blur(scripted):
+    scripted.open(SIGNS, samples=SAMPLES)
+    scripted.play(1, {"w": np.zeros(20_000, np.float32)}, blur=["w"], max_samples=1000)
+    scripted.run(
+        "study sign-restore charter.json --from-version 0 --at-version 1 --root root --out back.json"
+    )
+    scripted.run("study sign-waiver charter.json --at-version 2 --same-sites --root root --out waiver.json")
+    scripted.operate("study restore back.json --waiver waiver.json")
+    scripted.advance(1)
+    assert error(scripted.step(3), scripted.step(1)) < 2e-3
+
+
 def test_a_pattern_that_matches_no_tensor_is_refused(alliance):
     alliance.write_study(blur=["*nrom*"])
     signing = alliance.attempt("study sign study.toml --root root --out charter.json")

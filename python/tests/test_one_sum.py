@@ -46,7 +46,24 @@ def test_no_sum_is_opened_from_which_one_of_two_heavy_sites_could_read_the_other
 
 def test_the_weight_of_sites_that_did_not_move_hides_nobody(scripted):
     scripted.open(f"if site < 3: {SMALL_STEPS}", samples=[4000, 3, 3, 1000, 1000])
-    assert is_kept_closed(scripted, "take at least one step")
+    assert is_kept_closed(scripted, "sign-cap", least_weight_cap=4)
+
+
+def test_a_shown_site_that_only_scores_leaves_the_others_their_weights(scripted):
+    scripted.open(f"if site < 3: {SMALL_STEPS}", samples=[30, 20, 10, 1])
+    scripted.play(1, disclosure={"shown_sites": ["s3"]})
+    mean = np.average([scripted.update(1, site) for site in range(3)], 0, [30, 20, 10])
+    assert error(scripted.step(1), mean) < 2e-3
+    assert scripted.audit("saved")[0]["sites"] == scripted.sites and not scripted.audit("cap_lowered")
+    scripted.write("audit.jsonl", scripted.attempt("audit export --kit operator", check=True).stdout)
+    scripted.run("audit verify audit.jsonl --kit operator")
+
+
+def test_a_shown_site_that_declares_one_sample_and_trains_is_told_why_it_is_not_counted(scripted):
+    scripted.open(samples=[30, 20, 10, 1])
+    assert not scripted.saves(1, disclosure={"shown_sites": ["s3"]})
+    log = scripted.folder / "s3.log"
+    wait_for(lambda: "declare the true number of samples" in log.read_text(), "the agent to say why")
 
 
 def test_a_site_that_claims_most_of_the_weight_cannot_stop_a_study_that_can_spare_it(scripted):

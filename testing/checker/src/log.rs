@@ -76,6 +76,11 @@ pub enum Event {
         weight_cap: u64,
         weights: BTreeMap<String, u64>,
     },
+    CapRaised {
+        round: u64,
+        weight_cap: Option<u64>,
+        weights: BTreeMap<String, u64>,
+    },
     CohortFormed(Cohort),
     Accepted(Acceptance),
     Refused {
@@ -101,6 +106,8 @@ pub enum Event {
     },
     Opened {
         round: u64,
+        #[serde(default)]
+        idle_sites: Vec<usize>,
     },
     Saved(Saved),
     Aborted {

@@ -98,7 +98,7 @@ pub fn round_of(event: &Event) -> Option<u64> {
         | Event::Voided { round, .. }
         | Event::Sealed { round, .. }
         | Event::Confirmed { round }
-        | Event::Opened { round }
+        | Event::Opened { round, .. }
         | Event::Aborted { round, .. } => Some(*round),
         Event::CohortFormed(cohort) => Some(cohort.round),
         Event::Accepted(acceptance) => Some(acceptance.upload.round),

@@ -85,7 +85,7 @@ fn client_messages() -> Samples {
 
 fn client_json() -> Samples {
     let mut samples = Samples::new("client-json", protocols().range());
-    let waits = variants!(RetryWait: Sites { missing, failing, exposed, version, repeats_a_saved_step }, WaiverAfterBackup { restored_at });
+    let waits = variants!(RetryWait: Sites { missing, failing, exposed, version, repeats_a_saved_step, changed_terms }, WaiverAfterBackup { restored_at });
     let obstacles =
         variants!(CapObstacle: Unsigned {}, BelowLeast { least_weight_cap }, SumOpened { version, sites });
     samples
@@ -179,6 +179,7 @@ fn documents() -> Samples {
         RetryAllowed { waiver, by },
         CapAllowed { permit, by },
         CapLowered { round, weight_cap, weights },
+        CapRaised { round, weight_cap, weights },
         Invited { round, base_version, quorum, sites },
         CohortFormed { round, context, sites, holders, threshold, neighbours },
         Withdrew { round, site, cause },
@@ -188,7 +189,7 @@ fn documents() -> Samples {
         Voided { round, sites },
         Sealed { round, sites },
         Confirmed { round },
-        Opened { round },
+        Opened { round, idle_sites },
         Saved { round, version, hash, parent, sites, weight_cap, clipped_sites, clip_norm, metrics, epsilon_spent, zeroed_variances },
         Recalibrated { round, cause },
         Aborted { round, reason },

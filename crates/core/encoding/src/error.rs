@@ -35,6 +35,11 @@ pub enum UpdateError {
         "the weight {weight} exceeds the cohort's heaviest, {heaviest}; use the weight that was declared"
     )]
     Weight { weight: u32, heaviest: u32 },
+    #[error(
+        "the trainer changed the model, but a shown site that declares `samples=1` only scores; call `task.submit()` \
+         without weights, or declare the true number of samples"
+    )]
+    MovedWithoutWeight,
     #[error("tensor {tensor} of the update holds NaN or infinity; check the records and the learning rate")]
     NotFinite { tensor: usize },
     #[error("an element of tensor {tensor} moved by {largest}, which is more than `max_abs_update` allows")]

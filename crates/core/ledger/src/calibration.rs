@@ -1,7 +1,8 @@
 //! What a study has learned about the sizes of its updates.
 
 use serde::{Deserialize, Serialize};
-use wardround_plan::{Forecast, RepeatCause};
+use wardround_plan::{Clipping, Forecast, RepeatCause};
+use wardround_protocol::release::Format;
 use wardround_protocol::{EncodingStatus, RECENT_VERSIONS, RepeatedRound};
 
 use crate::{NewVersion, import};
@@ -36,6 +37,17 @@ impl Calibration {
 
     pub fn go_on_with(&mut self, forecast: Forecast) {
         self.forecast = forecast;
+    }
+
+    /// Forgets all that was learned, even if a scoring round has set it aside.
+    pub fn go_back_to(&mut self, forecast: Forecast, format: Format) {
+        self.forecast = forecast;
+        self.training_forecast.take_if(|_| !format.is_8());
+    }
+
+    /// How the next round that trains would clip.
+    pub fn clipping(&self) -> Clipping {
+        self.training_forecast.as_ref().unwrap_or(&self.forecast).plan.clipping
     }
 
     /// Puts the forecast in place that a round of this kind needs.

@@ -30,8 +30,8 @@ impl Clipping {
         self.bound.unwrap_or(TOP_CLASS).clamp(1, TOP_CLASS)
     }
 
-    /// The clipping for a version that follows a restore, and that an earlier run has reached too. `earlier` is how that
-    /// run's sum was clipped. The two sums must be clipped alike, or their difference could be one site's update.
+    /// The clipping for a sum on a model that has had one opened, before a restore or in an aborted round. `earlier` is how
+    /// that one was clipped. The two sums must be clipped alike, or their difference could be one site's update.
     pub fn retracing(self, earlier: Self) -> Self {
         if earlier.is_fixed {
             return earlier;

@@ -19,4 +19,4 @@ pub use terms::{
     ClipNorm, DEFAULT_PRECISION, Extent, Format, LIMIT_TOLERANCE, NamedSum, NoiseScale, OptimizerKind,
     PRECISIONS, SMALL_MODEL, Terms,
 };
-pub use weights::{MAX_SITES, Weights, is_lopsided};
+pub use weights::{LOPSIDED_RATIO, MAX_SITES, Weights, is_lopsided};

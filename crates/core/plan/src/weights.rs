@@ -5,6 +5,9 @@ use serde::{Deserialize, Serialize};
 /// The most sites in a cohort.
 pub const MAX_SITES: u32 = 32_767;
 
+/// By how many times the heaviest site of a [lopsided](is_lopsided) sum outweighs the sites that hide it.
+pub const LOPSIDED_RATIO: u32 = 9;
+
 /// A set of sites, as far as the encoding cares.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Weights {
@@ -47,7 +50,9 @@ pub fn is_lopsided(weights: impl IntoIterator<Item = u32>) -> bool {
     let mut weights = Vec::from_iter(weights.into_iter().map(u64::from));
     weights.sort_unstable();
     match &weights[..] {
-        [others @ .., _second, heaviest] => *heaviest >= 9 * others.iter().sum::<u64>(),
+        [others @ .., _second, heaviest] => {
+            *heaviest >= u64::from(LOPSIDED_RATIO) * others.iter().sum::<u64>()
+        }
         _ => true,
     }
 }

@@ -65,7 +65,8 @@ fn why_aborted(reason: AbortReason) -> &'static str {
              trainers take at least one step, with a longer expected_training_s if they run out of time"
         }
         AbortReason::OneSiteOutweighs => {
-            "one or two sites had nearly all the weight, so its sum would have shown a site's update; the study \
+            "one or two sites had nearly all the weight, at least if the others that weigh most were the ones that did not \
+             change the model, so its sum could have shown a site's update; the study \
              then lowers its cap on weights, unless that needs the root's permit (`wardround study sign-cap`) or a \
              sum on this version has been opened already"
         }

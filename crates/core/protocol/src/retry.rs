@@ -38,14 +38,30 @@ pub enum RetryWait {
         /// A version was saved on this model before a restore, or a site's weight has changed since a sum was opened. So
         /// the sites of that sum cannot simply send theirs again.
         repeats_a_saved_step: bool,
+        /// What may make a site count otherwise than in an opened sum, so that even the same sites cannot send again.
+        #[serde(default)]
+        changed_terms: Option<ChangedTerms>,
     },
     /// The cluster was restored from a backup, so its record of opened sums may be incomplete.
     WaiverAfterBackup { restored_at: Time },
 }
 
+/// Why two sums over the same sites could differ by one site's whole update.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ChangedTerms {
+    /// A site declares another number of samples.
+    Weights,
+    /// A site may have moved the model in one sum, and not in the other.
+    IdleSites,
+    /// An older release opened a sum, and kept too little of it.
+    Unrecorded,
+}
+
 impl RetryWaiver {
     /// A waiver that names nothing lets the sets that were saved before a restore be opened again, on the way back to
-    /// where the study had got. That shows how their records have changed, but exempts no site.
+    /// where the study had got. That shows how their records have changed, but exempts no site, so it does not cover a site
+    /// whose weight has changed.
     pub fn is_for_the_same_sites(&self) -> bool {
         self.sites.is_empty() && self.after_backup.is_none()
     }
@@ -57,14 +73,14 @@ impl Statement for RetryWaiver {
 
 impl fmt::Display for RetryWait {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (missing, failing, exposed, version, repeats_a_saved_step) = match self {
-            Self::Sites { missing, failing, exposed, version, repeats_a_saved_step } => {
-                (missing, failing, exposed, version, *repeats_a_saved_step)
+        let (missing, failing, exposed, version, repeats_a_saved_step, changed_terms) = match self {
+            Self::Sites { missing, failing, exposed, version, repeats_a_saved_step, changed_terms } => {
+                (missing, failing, exposed, version, *repeats_a_saved_step, *changed_terms)
             }
             Self::WaiverAfterBackup { restored_at: Time(millis) } => {
                 return write!(
                     f,
-                    "The cluster was restored from a backup, and cannot know which sums were opened since. \
+                    "The cluster was restored from a backup, and cannot know which sums of this study were opened since. \
                      It needs a waiver from the root, by `wardround study sign-waiver --after-backup {millis}`."
                 );
             }
@@ -76,6 +92,22 @@ impl fmt::Display for RetryWait {
                  opened. So its next sum must differ from that one in three sites. ",
             )?;
         }
+        f.write_str(match changed_terms {
+            None => "",
+            Some(ChangedTerms::Weights) => {
+                "A site declares other samples than in a sum that was opened on this model, so the same sites' sum would \
+                 differ from that one by its update. The study goes on by itself if that site declares the earlier \
+                 number again. "
+            }
+            Some(ChangedTerms::IdleSites) => {
+                "Some site has submitted the model unchanged, and nobody knows which. If it trained in another sum on this \
+                 model, the two would differ by its update. "
+            }
+            Some(ChangedTerms::Unrecorded) => {
+                "An older release opened a sum on this model, and did not record how each site counted in it. So a new sum \
+                 could differ from it by one site's update. "
+            }
+        })?;
         if !failing.is_empty() {
             write!(
                 f,
@@ -85,11 +117,11 @@ impl fmt::Display for RetryWait {
         }
         if !missing.is_empty() {
             write!(f, "The study waits for {}, and will then go on by itself. ", list(missing))?;
-        } else if failing.is_empty() {
+        } else if failing.is_empty() && changed_terms.is_none() {
             f.write_str("The study has too few sites left for a safe retry. ")?;
         }
         // The waiver that exempts nobody comes first, since an operator may well run the first command shown.
-        if repeats_a_saved_step {
+        if repeats_a_saved_step && matches!(changed_terms, None | Some(ChangedTerms::Weights)) {
             write!(
                 f,
                 "First have the root let the same sites repeat their steps, by \

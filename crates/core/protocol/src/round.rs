@@ -48,6 +48,21 @@ pub struct Invitation {
     pub is_scoring: bool,
 }
 
+impl Invitation {
+    /// How many saved rounds lie between the study's first model and `base`. A step that is repeated after a restore has
+    /// the era of the first time, although its version is later.
+    pub fn era(&self) -> u64 {
+        let (mut version, mut era) = (self.base.number, 0u64);
+        for back in self.returns.iter().rev() {
+            if back.version <= version {
+                era = era.saturating_add(version - back.version);
+                version = back.from_version;
+            }
+        }
+        era.saturating_add(version)
+    }
+}
+
 /// A version that is a copy of an earlier one. It undoes the training between the two.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Return {

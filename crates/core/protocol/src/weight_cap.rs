@@ -3,13 +3,16 @@
 //! A sum whose weights are [lopsided](is_lopsided) is nearly one site's update. The study then lowers its cap to the
 //! third heaviest of those weights, so that three sites weigh the same. A gentler cap would leave the heaviest site with
 //! almost nine tenths of the sum.
+//!
+//! The cap rises again once the sites that balance the heaviest are back, unless the change itself would show a site.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, Statement};
 use wardround_plan::is_lopsided;
+use wardround_secagg::retry::{OpenedUpdates, UpdateSums, Updates};
 
 use crate::{Charter, Risk};
 
@@ -58,17 +61,22 @@ impl Charter {
         self.trains() && !self.accepts(Risk::DominantSite)
     }
 
+    /// Whether the sum of sites that declared these weights must stay closed under this `cap`.
+    pub fn is_lopsided(&self, cap: Option<u32>, weights: impl IntoIterator<Item = u32>) -> bool {
+        self.forbids_lopsided_sums() && is_lopsided(weights.into_iter().map(|weight| capped(weight, cap)))
+    }
+
     /// The lower cap that these declared weights call for, or `None` if their sum may be opened under the present `cap`.
-    /// It is also `None` for fewer than three sites, which are never a quorum.
+    /// It is also `None` for fewer than three sites with any weight, which no cap can help.
     pub fn needed_cap(&self, cap: Option<u32>, weights: impl IntoIterator<Item = u32>) -> Option<u32> {
         let mut weights = Vec::from_iter(weights.into_iter().map(|weight| capped(weight, cap)));
         weights.sort_unstable();
-        let third_heaviest = *weights.iter().nth_back(2)?;
+        let third_heaviest = *weights.iter().nth_back(2).filter(|&&weight| weight > 0)?;
         (self.forbids_lopsided_sums() && is_lopsided(weights)).then_some(third_heaviest)
     }
 
     /// The weights that call for a lower cap, among those of sites whose sum had to stay closed. They are all of them if
-    /// those are lopsided. Otherwise up to `colluders` did not move, which at worst were the next after the heaviest.
+    /// those are lopsided. Otherwise some did not move, which at worst were the next after the heaviest.
     pub fn lopsided_among(
         &self,
         cap: Option<u32>,
@@ -76,13 +84,30 @@ impl Charter {
     ) -> Option<BTreeMap<Name, u32>> {
         let mut sites = Vec::from_iter(weights);
         sites.sort_by_key(|&(_, weight)| weight);
-        for _ in 0..=self.colluders {
-            if self.needed_cap(cap, sites.iter().map(|&(_, weight)| weight)).is_some() {
-                return Some(sites.into_iter().collect());
-            }
+        while self.needed_cap(cap, sites.iter().map(|&(_, weight)| weight)).is_none() {
             sites.remove(sites.len().checked_sub(2)?);
         }
-        None
+        Some(sites.into_iter().collect())
+    }
+
+    /// Whether the cap may rise to the one that a cohort with these declared weights needs, if so many of them are `idle`.
+    ///
+    /// A site's update changes little from one version to the next. So the cohort's sums under the two caps must pass the
+    /// retry rule, as if they were on one model.
+    pub fn may_raise_cap(&self, cap: u32, weights: &[u32], idle: u32) -> bool {
+        let higher = self.needed_cap(None, weights.iter().copied());
+        let under =
+            |cap| Updates::new((0..).zip(weights.iter().map(|&it| capped(it, cap))).collect(), Some(idle));
+        let (before, after): (Updates<u32>, _) = (under(Some(cap)), under(higher));
+        let mut movers = Vec::from_iter(after.weights.values().copied());
+        movers.sort_unstable();
+        // At worst the idle sites are the next after the heaviest.
+        let heaviest = movers.pop();
+        movers.truncate(movers.len().saturating_sub(idle as usize));
+        higher.is_none_or(|higher| higher > cap)
+            && before != after
+            && !is_lopsided(movers.into_iter().chain(heaviest))
+            && !UpdateSums::new([OpenedUpdates::Known(before)], false).expose_a_site(&after, &BTreeSet::new())
     }
 
     /// Checks that the root has signed for a cap this low, in the charter or in a permit that the caller has verified.

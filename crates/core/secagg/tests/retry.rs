@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::prelude::*;
-use wardround_secagg::retry::{Rule, SiteSet, is_safe};
+use wardround_secagg::retry::{OpenedUpdates, Rule, SiteSet, UpdateSums, Updates, is_safe};
 
 type Set = BTreeSet<u32>;
 
@@ -13,6 +13,13 @@ fn set(sites: impl IntoIterator<Item = u32>) -> Set {
 
 fn random_set(rng: &mut StdRng, sites: u32, density: f64) -> Set {
     (0..sites).filter(|_| rng.random_bool(density)).collect()
+}
+
+/// The rule for a step that these sites have saved, while all keep their weights.
+fn after_saving(opened: Set, weights: &BTreeMap<u32, u32>) -> Rule<u32> {
+    let sum = Updates::new(opened.iter().map(|site| (*site, weights[site])).collect(), Some(0));
+    let sums = UpdateSums::new([OpenedUpdates::Known(Updates { is_repeated: true, ..sum })], false);
+    Rule::new([opened], BTreeSet::new()).after_saving(1).weighing(sums, weights.clone(), None)
 }
 
 fn rank(sets: &[Set], sites: u32) -> usize {
@@ -182,9 +189,7 @@ fn the_search_finds_the_largest_allowed_set_of_unequal_sites_in_any_order() {
         let weights =
             BTreeMap::from_iter((0..8u32).map(|site| (site, [3, 40, 1200][rng.random_range(0..3)])));
         let opened = BTreeSet::from_iter((0..8).filter(|_| rng.random_bool(0.9)));
-        let rule = Rule::new([opened], BTreeSet::new())
-            .after_saving(1)
-            .with_weights(weights.clone(), weights.clone());
+        let rule = after_saving(opened, &weights);
         let mut online = Vec::from_iter((0..8).filter(|_| rng.random_bool(0.9)));
         online.shuffle(&mut rng);
         let subset = |bits: u32| Vec::from_iter(online.iter().copied().filter(|site| bits >> site & 1 == 1));
@@ -197,11 +202,66 @@ fn the_search_finds_the_largest_allowed_set_of_unequal_sites_in_any_order() {
 }
 
 #[test]
+fn the_search_finds_an_allowed_set_among_twelve_sites_whose_weights_change_whenever_one_exists() {
+    let (mut rng, mut verdicts) = (StdRng::seed_from_u64(10), [0, 0]);
+    for _ in 0..150 {
+        let mut weights = BTreeMap::from_iter((0..12).map(|site| (site, 3000f64.powf(rng.random()) as u32)));
+        let (opened, idle) = (random_set(&mut rng, 12, 0.95), Some(rng.random_range(0..2)));
+        let sum = Updates::new(opened.iter().map(|site| (*site, weights[site])).collect(), idle);
+        let sums = UpdateSums::new([OpenedUpdates::Known(Updates { is_repeated: true, ..sum })], false);
+        *weights.get_mut(&rng.random_range(0..12)).unwrap() *= rng.random_range(1..4);
+        let rule = Rule::new([opened], set([])).after_saving(1).weighing(sums, weights.clone(), None);
+        let (online, quorum) = (Vec::from_iter(random_set(&mut rng, 12, 0.92)), rng.random_range(7..10));
+        let subset = |bits: u32| Vec::from_iter(online.iter().copied().filter(|site| bits >> site & 1 == 1));
+        let is_balanced = |set: &Vec<u32>| !wardround_plan::is_lopsided(set.iter().map(|site| weights[site]));
+        let sets = BTreeSet::from_iter((0..1 << 12).map(subset).filter(|set| set.len() >= quorum));
+        let largest =
+            sets.iter().filter(|set| is_balanced(set) && rule.allows(set.to_vec())).map(Vec::len).max();
+        assert_eq!(rule.allowed_subsets(online, quorum, 12).next().map(|set| set.len()), largest);
+        verdicts[usize::from(largest.is_some())] += 1;
+    }
+    assert!(verdicts.iter().all(|&count| count > 20), "too one-sided to show much: {verdicts:?}");
+}
+
+/// The rule looks at few combinations. No other may be more lopsided than those.
+#[test]
+fn no_combination_of_allowed_sums_is_lopsided() {
+    let (mut rng, mut longest) = (StdRng::seed_from_u64(11), 0);
+    for _ in 0..300 {
+        let mut weights = Vec::from_iter((0..10).map(|_| 100f64.powf(rng.random()) as u32));
+        let mut opened: Vec<Updates<u32>> = Vec::new();
+        for _ in 0..12 {
+            weights[rng.random_range(0..10)] += rng.random_range(0..2);
+            let sites = random_set(&mut rng, 10, 0.7).into_iter();
+            let next = Updates::new(sites.map(|site| (site, weights[site as usize])).collect(), Some(0));
+            let sums = UpdateSums::new(opened.iter().cloned().map(OpenedUpdates::Known), false);
+            if !wardround_plan::is_lopsided(next.weights.values().copied())
+                && !sums.expose_a_site(&next, &set([]))
+            {
+                opened.push(next);
+            }
+        }
+        longest = longest.max(opened.len());
+        for _ in 0..2000 {
+            let factors = Vec::from_iter(opened.iter().map(|_| rng.random_range(-3..=3i64)));
+            let part = |site, (sum, factor): (&Updates<u32>, &i64)| {
+                factor * i64::from(*sum.weights.get(&site).unwrap_or(&0))
+            };
+            let term = |site| {
+                opened.iter().zip(&factors).map(|it| part(site, it)).sum::<i64>().unsigned_abs() as u32
+            };
+            let terms = Vec::from_iter((0..10).map(term));
+            assert!(terms == [0; 10] || !wardround_plan::is_lopsided(terms), "{factors:?} of {opened:?}");
+        }
+    }
+    assert!(longest >= 4, "{longest}");
+}
+
+#[test]
 fn a_repeated_step_does_without_three_light_sites_rather_than_leave_one_heavy_site_alone() {
     for sites in [8u32, 300] {
         let weights = BTreeMap::from_iter((0..sites).map(|site| (site, if site < 4 { 20_000 } else { 3 })));
-        let rule = Rule::new([(0..sites).collect()], BTreeSet::new());
-        let rule = rule.after_saving(1).with_weights(weights.clone(), weights);
+        let rule = after_saving((0..sites).collect(), &weights);
         for heavy_last in 0..=4 {
             let order = (heavy_last..sites).chain(0..heavy_last).collect();
             let found = rule.allowed_subsets(order, 4, usize::MAX).next().unwrap();

@@ -230,8 +230,8 @@ impl Rows for Rounded {
 
 /// Depends on nothing that chance or a failure can change, such as the round's number or the place on the
 /// ring, so the same updates from the same sites always make the same version, bit for bit.
-pub(super) fn rounding_seed(site: &Name, base_version: u64) -> u32 {
-    let [a, b, c, d, ..] = *Digest::of_value("wardround rounding seed v1", &(site, base_version)).as_bytes();
+pub(super) fn rounding_seed(site: &Name, era: u64) -> u32 {
+    let [a, b, c, d, ..] = *Digest::of_value("wardround rounding seed v1", &(site, era)).as_bytes();
     u32::from_le_bytes([a, b, c, d])
 }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use wardround_identity::{Membership, Name, PublicKey, Role, Signed, Time};
-use wardround_protocol::{Context, Member, Members};
+use wardround_protocol::{Charter, Context, Member, Members};
 
 use super::Misbehaviour;
 use super::misbehaviour::require;
@@ -17,6 +17,8 @@ pub(super) struct Peers {
     now: Time,
     /// The study's members, from the charter of the last invitation.
     members: Members,
+    /// Those of them that may deal no weight.
+    scorers: BTreeSet<Name>,
     verified: BTreeMap<Name, Signed<Membership>>,
     /// The members whose dealings it verified last, if they were few. A holder meets its neighbours twice in a round.
     dealers: Vec<Member>,
@@ -32,6 +34,7 @@ impl Peers {
             root,
             now: Time::default(),
             members: Members::default(),
+            scorers: BTreeSet::new(),
             verified: BTreeMap::new(),
             dealers: Vec::new(),
         }
@@ -41,8 +44,10 @@ impl Peers {
         self.now = now;
     }
 
-    pub fn set_members(&mut self, members: &Members) {
-        self.members.clone_from(members);
+    pub fn set_members(&mut self, charter: &Charter) {
+        self.members.clone_from(&charter.members);
+        self.scorers =
+            charter.shown_sites.iter().filter(|site| charter.may_only_score(site)).cloned().collect();
     }
 
     /// The identity key of `site`, if `membership` proves it and the site belongs to this study.
@@ -95,11 +100,13 @@ pub(super) fn check_members<'a>(
     if members.len() <= MOST_DEALERS_KEPT {
         peers.dealers = members.iter().copied().cloned().collect();
     }
-    members.into_iter().try_for_each(|member| check_dealing(context, member))
+    members
+        .into_iter()
+        .try_for_each(|member| check_dealing(context, member, peers.scorers.contains(member.site())))
 }
 
 /// Checks what a dealing says, once its signature is known to be the member's.
-fn check_dealing(context: &Context, member: &Member) -> Result<(), Misbehaviour> {
+fn check_dealing(context: &Context, member: &Member, may_only_score: bool) -> Result<(), Misbehaviour> {
     let (site, dealing) = (|| member.site().clone(), &member.dealing.body);
     let is_for_this_round = (dealing.study, dealing.round) == (context.study, context.round);
     require(
@@ -107,8 +114,6 @@ fn check_dealing(context: &Context, member: &Member) -> Result<(), Misbehaviour>
         Misbehaviour::ForgedDealing { site: site() },
     )?;
     require(dealing.committee == context.committee, Misbehaviour::DealtElsewhere { site: site() })?;
-    require(
-        (1..=context.weights.heaviest).contains(&context.capped(dealing.weight)),
-        Misbehaviour::WrongWeights,
-    )
+    let weights = u32::from(!may_only_score)..=context.weights.heaviest;
+    require(weights.contains(&context.capped(dealing.weight)), Misbehaviour::WrongWeights)
 }

@@ -39,7 +39,7 @@ pub fn check(run: &Run, found: &mut Findings) {
                 authorized(&roster, study, line, acceptance, found);
                 timely(&rounds[&acceptance.upload.round], line.seq, acceptance, found);
             }
-            Event::Sealed { round, .. } | Event::Opened { round } => {
+            Event::Sealed { round, .. } | Event::Opened { round, .. } => {
                 none_is_shut_out(run, &rounds[round], line.seq, found)
             }
             _ => {}

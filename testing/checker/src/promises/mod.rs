@@ -13,6 +13,7 @@ mod proofs;
 mod quorum;
 mod receipts;
 pub mod retry;
+mod terms;
 mod verdicts;
 mod versions;
 mod weights;

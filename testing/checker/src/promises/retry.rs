@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
+use super::terms::{WeightedSum, dominant_site};
 use super::weights::cap_called_for;
 use crate::findings::{Findings, require};
 use crate::log::Event;
@@ -75,17 +76,17 @@ impl Retry {
         weights.and_then(cap_called_for).is_some()
     }
 
-    /// Whether one site outweighs the others by which this set differs from an opened one.
+    /// Whether one site outweighs the others in some combination of this set with the opened ones.
     fn differs_lopsidedly(&self, set: &[String]) -> bool {
-        let protected = |set: &[String]| {
-            BTreeSet::from_iter(set.iter().filter(|site| !self.waived.contains(site)).cloned())
+        let weigh = |set: &[String]| {
+            let weights = set
+                .iter()
+                .map(|site| self.weights.get_key_value(site).map(|(site, &it)| (site.as_str(), it)));
+            Some(WeightedSum { weights: weights.collect::<Option<_>>()?, idle: 0 })
         };
-        let differences =
-            Vec::from_iter(self.opened.iter().map(|opened| &protected(opened) ^ &protected(set)));
-        let weigh =
-            |sites: &BTreeSet<String>| sites.iter().map(|site| self.weights.get(site).copied()).collect();
-        differences.iter().all(|sites| !sites.is_empty())
-            && differences.iter().filter_map(weigh).any(|weights| cap_called_for(weights).is_some())
+        let opened: Option<Vec<_>> = self.opened.iter().map(|set| weigh(set)).collect();
+        let waived = self.waived.iter().map(String::as_str).collect();
+        opened.zip(weigh(set)).is_some_and(|(opened, new)| dominant_site(&opened, &new, &waived).is_some())
     }
 }
 

@@ -1,7 +1,9 @@
-//! The cap on weights falls only when the sites' own weights call for it, and no saved sum is nearly one site's update.
+//! The cap on weights changes only when the sites' own weights call for it. No saved sum is nearly one site's update, and nor
+//! is any combination of the sums on one model.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::terms::{WeightedSum, dominant_site};
 use crate::Run;
 use crate::findings::{Findings, require};
 use crate::log::Event;
@@ -13,6 +15,9 @@ pub fn check(run: &Run, found: &mut Findings) {
     let (mut step, mut step_of_version, mut cap_of_step) = (0, BTreeMap::new(), BTreeMap::new());
     let (mut lowest, mut accepted, mut is_waived, mut accepts_any) =
         (u64::MAX, BTreeMap::new(), false, false);
+    // For each step, its opened sums and the sites that waivers name.
+    let mut sums: BTreeMap<u64, (Vec<WeightedSum>, BTreeSet<&str>)> = BTreeMap::new();
+    let mut sealed: &[String] = &[];
     for line in &run.log.lines {
         let (cap, seq) = (cap_of_step.get(&step).copied().unwrap_or(lowest), line.seq);
         match &line.event {
@@ -20,7 +25,36 @@ pub fn check(run: &Run, found: &mut Findings) {
                 accepts_any = charter.body.accepted_risks.iter().any(|risk| risk == "dominant_site");
             }
             Event::Accepted(acceptance) => _ = accepted.insert(&acceptance.upload.site, acceptance.weight),
-            Event::RetryAllowed { .. } => is_waived = true,
+            Event::RetryAllowed { waiver } => {
+                is_waived = true;
+                for (_, (_, waived)) in sums.range_mut(step..) {
+                    waived.extend(waiver.body.sites.iter().map(String::as_str));
+                }
+            }
+            Event::Sealed { sites, .. } => sealed = sites,
+            Event::CapRaised { round, weight_cap, weights } => {
+                let are_true =
+                    weights.iter().all(|(site, weight)| declared.contains(&(*round, site.as_str(), *weight)));
+                let higher = weight_cap.unwrap_or(u64::MAX);
+                let [before, after] = [cap, higher].map(|cap| WeightedSum {
+                    weights: weights.iter().map(|(site, weight)| (site.as_str(), cap.min(*weight))).collect(),
+                    idle: 0,
+                });
+                let is_safe = dominant_site(&[before], &after, &BTreeSet::new()).is_none();
+                require!(
+                    found,
+                    "weights.cap_called_for",
+                    are_true && is_safe && cap_called_for(weights.values().copied().collect()) == *weight_cap,
+                    "line {seq} raises the cap although the weights do not allow that"
+                );
+                require!(
+                    found,
+                    "weights.one_cap_on_a_model",
+                    !cap_of_step.contains_key(&step),
+                    "line {seq} changes the cap after a sum was opened"
+                );
+                lowest = higher;
+            }
             Event::CapLowered { round, weight_cap, weights } => {
                 let are_true =
                     weights.iter().all(|(site, weight)| declared.contains(&(*round, site.as_str(), *weight)));
@@ -41,7 +75,22 @@ pub fn check(run: &Run, found: &mut Findings) {
                 );
                 lowest = lowest.min(*weight_cap);
             }
-            Event::Opened { .. } => _ = cap_of_step.insert(step, cap),
+            Event::Opened { idle_sites, .. } => {
+                cap_of_step.insert(step, cap);
+                let (opened, waived) = sums.entry(step).or_default();
+                let weights =
+                    sealed.iter().filter_map(|site| Some((site.as_str(), cap.min(*accepted.get(site)?))));
+                opened.push(WeightedSum { weights: weights.filter(|it| it.1 > 0).collect(), idle: 0 });
+                opened.iter_mut().zip(idle_sites).for_each(|(sum, &idle)| sum.idle = idle);
+                let (new, earlier) = opened.split_last().expect("it has just been added");
+                let dominant = dominant_site(earlier, new, waived).filter(|_| !accepts_any);
+                require!(
+                    found,
+                    "weights.hide_each_site",
+                    dominant.is_none(),
+                    "the sum of line {seq} and those before it show {dominant:?}"
+                );
+            }
             Event::Saved(saved) => {
                 let is_in_force = saved.weight_cap.unwrap_or(u64::MAX) == cap;
                 require!(
@@ -58,6 +107,7 @@ pub fn check(run: &Run, found: &mut Findings) {
                     hides_each,
                     "one site outweighs the rest in line {seq}"
                 );
+                sums.entry(step).or_default().1.clear();
                 (step, is_waived) = (step + 1, false);
                 step_of_version.insert(saved.version, step);
             }

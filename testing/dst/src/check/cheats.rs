@@ -22,7 +22,7 @@ pub fn check(env: &Env) -> Finding {
             Event::Sealed { round, sites } if sites.iter().any(|site| env.is_liar(site)) => {
                 sealed.insert(round);
             }
-            Event::Opened { round } if sealed.contains(round) => {
+            Event::Opened { round, .. } if sealed.contains(round) => {
                 ensure!(lie != Lie::FalseReport, "round {round} was opened on a false size report");
             }
             Event::Saved { round, version, .. } => {

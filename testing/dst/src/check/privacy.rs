@@ -31,7 +31,8 @@ pub fn check(env: &Env) -> Finding {
     for (number, round) in &env.history.study.rounds {
         let (Some(committee), Some(holding)) = (&round.committee, &round.holding) else { continue };
         let pool = Pool::of(round);
-        let is_opened = env.history.events().any(|event| *event == Event::Opened { round: *number });
+        let is_opened =
+            env.history.events().any(|event| matches!(event, Event::Opened { round, .. } if round == number));
         ensure!(
             is_opened || !pool.has_any(Secret::SelfSeed),
             "self seeds were released in round {number}, which the log never opened"

@@ -55,7 +55,7 @@ fn one_corrupted_word_in_the_first_round_is_never_saved() {
 fn a_false_size_report_is_blamed_before_any_update_is_opened() {
     let mut alliance = small([CHEAT], Garbage::OtherReport, Defence::Bluff);
     alliance.run_until(|alliance| !alliance.convicted().is_empty());
-    assert_eq!(alliance.count(|event| matches!(event, Event::Opened { round: 2 })), 0);
+    assert_eq!(alliance.count(|event| matches!(event, Event::Opened { round: 2, .. })), 0);
 }
 
 /// The failure could be an honest wrap, so the round is repeated in wider words as well.

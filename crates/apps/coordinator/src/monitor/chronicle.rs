@@ -106,6 +106,9 @@ fn tell(Line { seq, at, study: name, event, .. }: Line, began: &mut BTreeMap<Nam
         Event::VersionsLost { after, version } => {
             info!(seq, study, after, version, "went on above the versions that the backup lacks")
         }
+        Event::CapRaised { round, weight_cap, .. } => {
+            info!(seq, study, round, weight_cap, "raised the cap on weights")
+        }
         Event::CapLowered { round, weight_cap, .. } => {
             info!(seq, study, round, weight_cap, "lowered the cap on weights")
         }

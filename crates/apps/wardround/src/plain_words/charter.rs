@@ -185,7 +185,8 @@ fn describe_blur(patterns: &[String]) -> String {
 }
 
 fn describe_lowering(least_weight_cap: Option<u32>) -> String {
-    const RULE: &str = "lowers that cap for good, to the third heaviest weight of the round";
+    const RULE: &str =
+        "lowers that cap to the third heaviest weight of the round, until it can safely rise again";
     let outcome = match least_weight_cap {
         None => format!("waits. Only if the root signs for it later, the study {RULE}"),
         Some(1) => format!("{RULE}. One false weight can therefore make all hospitals weigh nearly the same"),

@@ -202,11 +202,11 @@ impl Opening<'_> {
 
     fn next_clipping(&self) -> Clipping {
         let (old, clip_norm) = (self.forecast.plan.clipping, self.encoding.terms.clip_norm);
-        // A median of zero would clip the next step to nothing, as after a warm-up that began at a learning rate of zero.
+        // A median of next to zero would clip the next step to nothing, as after a warm-up that began at a learning rate of zero.
         let has_no_floor = matches!(clip_norm, ClipNorm::Median { floor: 0.0, .. });
         Clipping {
             bound: if clip_norm == ClipNorm::Outliers { self.histogram.next_bound(old) } else { None },
-            median: Some(self.histogram.median()).filter(|median| median.class > 0 || !has_no_floor),
+            median: Some(self.histogram.median()).filter(|median| median.class > 1 || !has_no_floor),
             is_fixed: false,
         }
     }

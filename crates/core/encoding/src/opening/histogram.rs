@@ -34,9 +34,25 @@ impl Histogram {
         Some(Self { classes: (0..=TOP_CLASS).rev().flat_map(sites).collect(), tolerated })
     }
 
+    pub fn sites(&self) -> u32 {
+        self.classes.len() as u32
+    }
+
     /// The number of sites in classes above `class`.
     pub fn above(&self, class: Class) -> u32 {
         self.classes.partition_point(|&it| it > class) as u32
+    }
+
+    /// The number of sites that moved enough to hide each other. Class 1 has those that moved only integers, such as a
+    /// count of batches, or by next to nothing. They hide nobody from a higher class.
+    pub fn movers(&self) -> u32 {
+        self.above(if self.above(1) > 0 { 1 } else { 0 })
+    }
+
+    /// Leaves out the reports of so many sites that have no weight. Those are the smallest, unless such a site lies.
+    pub fn without_smallest(mut self, sites: usize) -> Self {
+        self.classes.truncate(self.classes.len().saturating_sub(sites).max(1));
+        self
     }
 
     /// The largest class once the `sites` largest are set aside.

@@ -37,9 +37,9 @@ pub struct Repeat {
 /// Why a sum would be little more than one site's update, although it counts a quorum of sites.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Exposure {
-    /// Too few sites changed the model to hide the heaviest one's update.
+    /// Only one or two sites changed the model.
     TooFewMoved,
-    /// The weights [are lopsided](is_lopsided), or could be without the few sites that did not move. A lower cap mends that.
+    /// The weights [are lopsided](is_lopsided), or could be without the sites that did not move. A lower cap mends that.
     OneSiteOutweighs,
 }
 
@@ -73,13 +73,14 @@ impl Encoding {
             return Review::Malformed;
         };
         let counted = Weights::of(weights.iter().copied());
+        let trainers = Vec::from_iter(weights.iter().copied().filter(|&weight| weight > 0));
+        let histogram = histogram.without_smallest(weights.len() - trainers.len());
         let likely_fall = absence::likely_fall(weights, self.cohort);
         let mut opening =
             Opening { encoding: self, forecast: forecast.clone(), histogram, counted, likely_fall };
         if let Some(repeat) = opening.repeat_for_clipping() {
             Review::Repeat(repeat)
-        } else if let Some(exposure) = self.exposure(weights, opening.histogram.above(0) as usize, colluders)
-        {
+        } else if let Some(exposure) = self.exposure(&trainers, opening.histogram.movers() as usize) {
             Review::KeepClosed(exposure)
         } else if let Some(next) = opening.after_jump() {
             Review::Repeat(Repeat { cause: RepeatCause::SizeJumped, next })
@@ -89,12 +90,15 @@ impl Encoding {
         }
     }
 
-    fn exposure(&self, weights: &[u32], movers: usize, colluders: u32) -> Option<Exposure> {
+    fn exposure(&self, weights: &[u32], movers: usize) -> Option<Exposure> {
         let mut weights =
             if self.terms.allows_dominant_site { vec![1; weights.len()] } else { weights.to_vec() };
+        // A lower cap helps any three sites, and no fewer.
+        let exposure =
+            |sites: usize| if sites < 3 { Exposure::TooFewMoved } else { Exposure::OneSiteOutweighs };
         // The holders would not open such a sum, and cannot know whether it is zero.
         if is_lopsided(weights.iter().copied()) {
-            return Some(Exposure::OneSiteOutweighs);
+            return Some(exposure(weights.len()));
         }
         // Without tensors no update can show, whatever the size reports say.
         if self.terms.tensors.is_empty() {
@@ -105,10 +109,7 @@ impl Encoding {
         // Nobody knows which sites moved. At worst they are the heaviest one and the lightest ones.
         weights.sort_unstable();
         let at_worst = weights[..other_movers].iter().chain(weights.last()).copied();
-        // Hostile sites could otherwise stop the study, by keeping still under weights that are just balanced.
-        let could_be_a_plot = movers >= 3 && weights.len() - movers <= colluders as usize;
-        let exposure = if could_be_a_plot { Exposure::OneSiteOutweighs } else { Exposure::TooFewMoved };
-        is_lopsided(at_worst).then_some(exposure)
+        is_lopsided(at_worst).then_some(exposure(movers))
     }
 }
 
@@ -121,6 +122,11 @@ impl Opening<'_> {
     /// The rows of the sum.
     pub fn layout(&self) -> &Layout {
         self.encoding.layout()
+    }
+
+    /// How many of the sites that have a weight did not move the model.
+    pub fn idle_sites(&self) -> u32 {
+        self.histogram.sites() - self.histogram.movers()
     }
 
     /// How many sites were clipped as outliers.

@@ -119,6 +119,9 @@ impl Encoding {
         let measures = Vec::from_iter(noises.iter().enumerate().map(measure));
         noise::check(extents, &noises, &Vec::from_iter(measures.iter().map(|it| it.sizes)))?;
         let (class, clipped) = self.clip_and_report(&measures);
+        if weight == 0 && class > 0 {
+            return Err(UpdateError::MovedWithoutWeight);
+        }
         let prepare = |(tensor, noise): (usize, Noise)| {
             let factor = if extents[tensor].is_real() { clipped.factor } else { 1.0 };
             let scale = factor * self.cohort.share(weight.into()) / self.grids.arrays[tensor].unit;
@@ -208,8 +211,8 @@ impl Encoding {
         let norms = real().map(|(extent, it)| it.squares.sqrt() * self.terms.default_limit / extent.limit);
         // No element is beyond its limit, so only the rounding of this sum could take it past the top class.
         let norm = norms.map(|norm| norm * norm).sum::<f64>().sqrt().min(self.classes.top);
-        // The squares of a tiny float64 step are zero, but class 0 says that nothing moved.
-        let class = self.classes.of(norm).max(real().any(|(_, it)| it.peak > 0.0).into());
+        // Integers have no part in the norm, and the squares of a tiny float64 step are zero. But class 0 says that nothing moved.
+        let class = self.classes.of(norm).max(measures.iter().any(|it| it.peak > 0.0).into());
         let factor = match self.bound {
             0.0 => 0.0,
             bound => (bound / norm.abs()).min(1.0),

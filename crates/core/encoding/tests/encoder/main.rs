@@ -12,6 +12,7 @@ mod endless;
 mod hostile;
 mod many_sites;
 mod misfits;
+mod movers;
 mod odd_studies;
 mod plans;
 mod proven;

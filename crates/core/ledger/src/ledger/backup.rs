@@ -88,11 +88,16 @@ impl Ledger {
         self.set_origin(audit);
     }
 
-    /// A study that was signed before the restore may have been started after the backup, and have given out numbers.
-    pub(super) fn skip_numbers_of_a_lost_start(&self, new: &mut Study, audit: &mut Audit) {
+    /// A study that was signed before the restore may have been started after the backup, and have opened sums and given out
+    /// numbers. So it waits for the root's waiver, as the backup's own studies do.
+    pub(super) fn allow_for_a_lost_start(&self, new: &mut Study, audit: &mut Audit) {
         if let Some(restored_at) = self.restored_at.filter(|&at| new.charter.body.signed_at < at) {
-            let name = new.name().clone();
-            audit.about(Some(&name), |audit| new.skip_lost_numbers(restored_at, audit));
+            if audit.format.is_8() {
+                let name = new.name().clone();
+                audit.about(Some(&name), |audit| new.skip_lost_numbers(restored_at, audit));
+            } else {
+                new.note_restored_cluster_formed(restored_at);
+            }
         }
     }
 }

@@ -7,6 +7,8 @@
 //! No sum is forgotten. Every reader can work out a saved sum from the versions. The nodes have seen an aborted one, and
 //! so has an operator's `--validate` command.
 
+mod format_8;
+mod gate;
 mod rule;
 mod weights;
 
@@ -15,11 +17,15 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Name, Time};
 use wardround_plan::{Clipping, Forecast};
-use wardround_protocol::{Charter, RetryWaiver};
+use wardround_protocol::release::Format;
+use wardround_protocol::{Charter, OpenedTerms, RetryWaiver};
 use wardround_secagg::retry::SiteSet;
 
+pub(crate) use self::gate::{Forbidden, ReviewedSum};
+pub(crate) use self::rule::Outlook;
 use self::weights::Weights;
 use crate::Roster;
+use crate::format_8::Since9;
 use crate::import;
 use crate::runs::Runs;
 
@@ -32,6 +38,9 @@ pub(crate) struct OpenedSums {
     eras: Runs<Era>,
     weights: Weights,
     restored_at: Option<Time>,
+    /// The clipping that the study learned for its last era, which may have no opened sum to take it from.
+    last_learned: Since9<Clipping>,
+    refused_idle: Since9<Option<u32>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -49,6 +58,7 @@ struct Era {
     weight_cap: Option<u32>,
     /// How many of the sums were those of scoring rounds, which have metrics and no updates.
     scorings: u32,
+    terms: Since9<OpenedTerms>,
 }
 
 impl OpenedSums {
@@ -58,6 +68,8 @@ impl OpenedSums {
             eras: Runs::from_iter([Era::default()]),
             weights: Weights::default(),
             restored_at: None,
+            last_learned: Since9::default(),
+            refused_idle: Since9::default(),
         }
     }
 
@@ -105,11 +117,13 @@ impl OpenedSums {
         // A waiver is for one pass through this step. A restore that leads back to it needs another.
         era.exempt = SiteSet::default();
         era.outdate();
+        era.terms.saved = era.terms.sums.len() as u32;
         self.eras.join_with_previous(self.newest());
         let next = self.newest() + 1;
         self.add_version(next);
         if next == self.eras.len() {
             self.eras.push(Era::default());
+            *self.last_learned = learned.plan.clipping;
         }
         if let Some(earlier) = self.eras[next].clipping {
             learned.plan.clipping = learned.plan.clipping.retracing(earlier);
@@ -118,9 +132,10 @@ impl OpenedSums {
     }
 
     /// Returns the forecast with which to go on from the version at this index of the study's list.
-    pub fn note_restored(&mut self, index: usize) -> Forecast {
+    pub fn note_restored(&mut self, index: usize, format: Format) -> Forecast {
         self.add_version(self.era_number(index));
-        Forecast::with_clipping(self.eras[self.newest()].clipping.unwrap_or_default())
+        let learned = if format.is_8() { Clipping::default() } else { *self.last_learned };
+        Forecast::with_clipping(self.eras[self.newest()].clipping.unwrap_or(learned))
     }
 
     /// The newest model has been listed again, under a new number.
@@ -152,8 +167,13 @@ impl OpenedSums {
     }
 
     /// The sites of the sum that made the newest version, if the study [keeps its sites](Charter::keeps_its_sites).
+    /// If it has gone back to its first model, they are those of its first step.
     pub fn kept_sites(&self, charter: &Charter) -> Option<&SiteSet> {
-        self.eras[self.newest().checked_sub(1)?].opened.last().filter(|_| charter.keeps_its_sites())
+        let has_saved = self.eras.len() > 1;
+        self.eras[self.newest().saturating_sub(1)]
+            .opened
+            .last()
+            .filter(|_| has_saved && charter.keeps_its_sites())
     }
 
     /// The era of the version at this index of the study's list.
@@ -175,6 +195,7 @@ impl OpenedSums {
     }
 
     fn add_version(&mut self, era: usize) {
+        *self.refused_idle = None;
         self.setbacks.push(self.setbacks.len().wrapping_sub(era));
     }
 }
@@ -200,11 +221,12 @@ impl From<import::OpenedSums> for OpenedSums {
             weights,
             weight_cap: None,
             scorings: 0,
+            terms: Since9::default(),
         };
         let setbacks =
             lineage.into_iter().enumerate().map(|(index, era)| index.wrapping_sub(era as usize)).collect();
         let weights = Weights::with_opened(eras.iter().flat_map(|era| era.weights.clone()).collect());
-        Self { setbacks, eras: eras.into_iter().map(era).collect(), weights, restored_at }
+        Self { setbacks, eras: eras.into_iter().map(era).collect(), weights, restored_at, ..Self::new() }
     }
 }
 

@@ -3,56 +3,128 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use wardround_identity::Name;
-use wardround_protocol::{Charter, capped};
+use wardround_protocol::{ChangedTerms, Charter, NextSum, OpenedSum};
 use wardround_secagg::retry::{Rule, SiteSet};
 
 use super::{Era, OpenedSums};
 use crate::Roster;
 
+/// What the next sum is taken to be like, before its round has shown that.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Outlook<'a> {
+    /// Weights that take the place of those that the sites last dealt, by enrolment number.
+    pub weights: &'a [Option<u32>],
+    /// How many of its sites do not move. With `None`, the rule allows each set that some count could make safe.
+    pub idle: Option<u32>,
+}
+
 impl OpenedSums {
     /// The rule for the newest version. A convicted site keeps its protection, as a revoked one does.
-    pub fn rule<'a>(&self, charter: &Charter, roster: &'a Roster) -> Rule<&'a Name> {
-        let era = &self.eras[self.newest()];
-        let rule = self.rule_in(era, charter, roster);
-        match self.kept_sites(charter) {
-            Some(saved) => rule.exempting(names(&era.exempt, roster)).keeping_to(names(saved, roster)),
-            None => rule,
-        }
+    pub fn rule<'a>(&self, outlook: Outlook, charter: &Charter, roster: &'a Roster) -> Rule<&'a Name> {
+        self.rule_in(self.newest(), outlook, charter, roster)
     }
 
     /// The rule for a step from the version at this index of the study's list.
     pub fn rule_at<'a>(&self, index: usize, charter: &Charter, roster: &'a Roster) -> Rule<&'a Name> {
-        self.rule_in(self.era_of(index), charter, roster)
+        let era = &self.eras[self.era_number(index)];
+        self.weigh(era, era.rule_for_sets(charter, roster), Outlook::default(), charter, roster)
     }
 
-    /// Whether the root has waived the rule for every site of the sums that were opened on the newest version.
-    pub fn is_waived_for_all(&self, charter: &Charter, roster: &Roster) -> bool {
-        let rule = self.rule(charter, roster);
-        rule.applies() && !roster.sites().any(|(site, _)| rule.protects(site))
+    /// The sites that the rule for the newest version protects. It is `None` if the rule allows every sum.
+    pub fn protected_sites<'a>(&self, charter: &Charter, roster: &'a Roster) -> Option<Vec<&'a Name>> {
+        let rule = self.rule(Outlook::default(), charter, roster);
+        rule.applies()
+            .then(|| roster.sites().map(|(site, _)| site).filter(|site| rule.protects(site)).collect())
     }
 
-    fn rule_in<'a>(&self, era: &Era, charter: &Charter, roster: &'a Roster) -> Rule<&'a Name> {
-        let Era { opened, exempt, outdated, .. } = era;
-        if opened.is_empty() {
+    /// Whether these weights differ from the ones that the sites last dealt.
+    pub fn has_other_weights_than(&self, weights: &[Option<u32>]) -> bool {
+        let differs = |(&site, &dealt): (&u32, &u32)| weight_in(weights, site).is_some_and(|it| it != dealt);
+        self.weights.dealt.iter().any(differs)
+    }
+
+    /// What keeps the `sites` of an opened sum on the newest version from sending it again, apart from a restore.
+    pub fn changed_terms(
+        &self,
+        rule: &Rule<&Name>,
+        sites: &[&Name],
+        charter: &Charter,
+    ) -> Option<ChangedTerms> {
+        let terms = &self.eras[self.newest()].terms;
+        let had_idle_sites = |sum: &OpenedSum| matches!(sum, OpenedSum::Recorded { idle: Some(1..), .. });
+        if !charter.has_exact_updates() {
+            None
+        } else if terms.sums.iter().any(|sum| matches!(sum, OpenedSum::Unrecorded { .. })) {
+            Some(ChangedTerms::Unrecorded)
+        } else if self.refused_idle().is_some()
+            || terms.sums[..terms.saved as usize].iter().any(had_idle_sites)
+        {
+            Some(ChangedTerms::IdleSites)
+        } else {
+            rule.has_changed_weights(sites).then_some(ChangedTerms::Weights)
+        }
+    }
+
+    fn rule_in<'a>(
+        &self,
+        number: usize,
+        outlook: Outlook,
+        charter: &Charter,
+        roster: &'a Roster,
+    ) -> Rule<&'a Name> {
+        let era = &self.eras[number];
+        let rule = self.weigh(era, era.rule_for_sets(charter, roster), outlook, charter, roster);
+        era.keeping_to(self.kept_sites(charter), rule, roster)
+    }
+
+    fn weigh<'a>(
+        &self,
+        era: &Era,
+        rule: Rule<&'a Name>,
+        Outlook { weights, idle }: Outlook,
+        charter: &Charter,
+        roster: &'a Roster,
+    ) -> Rule<&'a Name> {
+        if era.opened.is_empty() {
+            return rule;
+        }
+        let next_weight = |site| weight_in(weights, site).or_else(|| self.weights.dealt.get(&site).copied());
+        let weights: BTreeMap<_, _> =
+            roster.sites().filter_map(|(name, site)| Some((name, next_weight(site.number)?))).collect();
+        let declared = |site, period| self.weights.history.weight(roster.get(site)?.number, period);
+        let next = NextSum { weights, cap: self.weight_cap_in(era), idle };
+        era.terms.weigh(rule, era.opened.iter().map(|set| names(set, roster)), declared, next, charter)
+    }
+}
+
+impl Era {
+    /// The part of the rule that goes by the sets alone.
+    pub(super) fn rule_for_sets<'a>(&self, charter: &Charter, roster: &'a Roster) -> Rule<&'a Name> {
+        if self.opened.is_empty() {
             return Rule::new([], BTreeSet::new());
         }
         let names = |set| names(set, roster);
         let shown = roster.sites().map(|(name, _)| name).filter(|&name| charter.shown_sites.contains(name));
-        let rule = Rule::new(opened.iter().map(names), names(exempt))
-            .after_saving(*outdated as usize)
-            .showing(shown);
-        if !charter.forbids_lopsided_sums() {
-            return rule;
-        }
-        let cap = self.weight_cap_in(era);
-        let by_name = |weights: &BTreeMap<u32, u32>| {
-            roster
-                .sites()
-                .filter_map(|(name, site)| Some((name, capped(*weights.get(&site.number)?, cap))))
-                .collect()
-        };
-        rule.with_weights(by_name(&self.weights.opened), by_name(&self.weights.dealt))
+        Rule::new(self.opened.iter().map(names), names(&self.exempt))
+            .after_saving(self.outdated as usize)
+            .showing(shown)
     }
+
+    pub(super) fn keeping_to<'a>(
+        &self,
+        kept: Option<&SiteSet>,
+        rule: Rule<&'a Name>,
+        roster: &'a Roster,
+    ) -> Rule<&'a Name> {
+        match kept {
+            Some(kept) => rule.exempting(names(&self.exempt, roster)).keeping_to(names(kept, roster)),
+            None => rule,
+        }
+    }
+}
+
+fn weight_in(weights: &[Option<u32>], site: u32) -> Option<u32> {
+    *weights.get(site as usize)?
 }
 
 fn names<'a>(set: &SiteSet, roster: &'a Roster) -> BTreeSet<&'a Name> {

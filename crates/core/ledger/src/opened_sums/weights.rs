@@ -1,29 +1,38 @@
 //! When a study lowers its cap on weights, and when it must wait instead. No site is left out for its weight.
 //!
 //! The cap falls when a cohort is lopsided, or when the sites that delivered are. Each fall is at least ninefold, so false
-//! weights can cost a whole study only a few rounds.
+//! weights can cost a whole study only a few rounds. It rises again when it is no longer needed. Each rise doubles the number
+//! of versions for which the next fall lasts, so that no site can have it swing for long.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Name, Signed};
-use wardround_protocol::{CapObstacle, CapPermit, Charter, Event, capped};
+use wardround_protocol::{CapObstacle, CapPermit, Charter, Event, OpenedSum, capped};
+use wardround_secagg::retry::WeightHistory;
 
 use super::{Era, OpenedSums};
 use crate::Roster;
 use crate::audit::Audit;
+use crate::format_8::Since9;
 
 /// What a study remembers of its sites' weights. Sites go by their enrolment numbers.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Weights {
-    /// The lowest cap that the study has taken.
+    /// The cap for a model on which no sum has been opened.
     cap: Option<u32>,
     /// The root's permit with the lowest cap.
     permit: Option<Signed<CapPermit>>,
     /// What each site declared in the last cohort that had it.
     pub dealt: BTreeMap<u32, u32>,
-    /// What each site declared for the last opened sum that had it.
+    /// What each site declared for the last opened sum that had it. Only format 8 reads this.
     pub opened: BTreeMap<u32, u32>,
+    /// What each site declared for every opened sum.
+    pub history: Since9<WeightHistory>,
+    /// How often the cap has risen.
+    rises: Since9<u32>,
+    /// How many versions the study had when the cap last fell.
+    fell_at: Since9<usize>,
 }
 
 impl Weights {
@@ -52,9 +61,7 @@ impl OpenedSums {
         roster: &Roster,
     ) -> Result<(), CapObstacle> {
         charter.check_cap(cap, self.weights.permit.as_ref().map(|permit| &permit.body))?;
-        let rule = self.rule(charter, roster);
-        let sites =
-            Vec::from_iter(roster.sites().map(|(site, _)| site).filter(|site| rule.protects(site)).cloned());
+        let sites = Vec::from_iter(self.protected_sites(charter, roster).into_iter().flatten().cloned());
         if sites.is_empty() { Ok(()) } else { Err(CapObstacle::SumOpened { version, sites }) }
     }
 
@@ -62,6 +69,25 @@ impl OpenedSums {
     pub fn lower_cap(&mut self, cap: u32) {
         self.newest_era().weight_cap = Some(cap);
         self.weights.cap = Some(capped(cap, self.weights.cap));
+        *self.weights.fell_at = self.setbacks.len();
+    }
+
+    /// Raises the cap to what a cohort with these declared weights needs, if that is safe and due. Returns whether it did.
+    pub fn raise_cap(&mut self, weights: &[u32], charter: &Charter) -> bool {
+        let Some((cap, before)) = self.weights.cap.zip(self.newest().checked_sub(1)) else { return false };
+        let is_due =
+            self.setbacks.len() - *self.weights.fell_at >= 2usize.saturating_pow(*self.weights.rises);
+        // Versions over the very same sites would differ by nothing but the change of the cap.
+        let is_free = self.eras[self.newest()].opened.is_empty() && !charter.keeps_its_sites();
+        let Some(&OpenedSum::Recorded { idle: Some(idle), .. }) = self.eras[before].terms.sums.last() else {
+            return false;
+        };
+        let rises = is_due && is_free && charter.may_raise_cap(cap, weights, idle);
+        if rises {
+            self.weights.cap = charter.needed_cap(None, weights.iter().copied());
+            *self.weights.rises += 1;
+        }
+        rises
     }
 
     /// Takes a permit that the root has signed for this study, if it allows a lower cap than the last.

@@ -73,14 +73,16 @@ impl Round {
         }
     }
 
-    /// Starts the second pass if the first is complete, and returns the sites whose sum is thereby opened.
-    pub(crate) fn open(&mut self) -> Option<Vec<Name>> {
-        let Phase::Unmask(releasing) = &mut self.phase else { return None };
-        if releasing.pass != Pass::Reports || !releasing.is_complete() {
-            return None;
+    /// The counted sites, if the first pass is complete and the second has not begun.
+    pub(crate) fn reviewable_sites(&self) -> Option<Vec<Name>> {
+        self.sealed().filter(|_| self.completed_pass() == Some(Pass::Reports)).map(Sealed::sites)
+    }
+
+    /// Starts the second pass, which opens the sum of the [reviewable sites](Self::reviewable_sites).
+    pub(crate) fn open(&mut self) {
+        if let Phase::Unmask(releasing) = &mut self.phase {
+            releasing.pass = Pass::Updates;
         }
-        releasing.pass = Pass::Updates;
-        Some(releasing.sealed.sites())
     }
 
     /// The evidence against each dealer whose released shares do not give the secret that it committed to.

@@ -125,7 +125,7 @@ impl Scheduler {
         self.pace.stalls += stalled;
         let liveness =
             &Liveness { round_age: liveness.round_age.saturating_sub(self.pace.stalls), ..liveness.clone() };
-        let rule = study.retry_rule(roster);
+        let rule = retry::rule_to_keep(study, roster, liveness);
         // Holders need their shares before the seal. The phases after it end by their own deadlines.
         if liveness.share_files == ShareFiles::AllHere || study.cursor().stage != Stage::Upload {
             self.had_shares = self.clock;

@@ -12,10 +12,25 @@ use std::collections::BTreeSet;
 
 use wardround_identity::Name;
 use wardround_protocol::AbortReason;
+use wardround_secagg::retry::Rule;
 
-use super::context::SchedulerContext;
+use super::context::{Liveness, SchedulerContext};
 use crate::round::Intake;
-use crate::{Decision, Round};
+use crate::{Decision, Roster, Round, Study};
+
+/// The rule by which the leader chooses sites. It expects them to do as in the last attempt. If that leaves no allowed set,
+/// it tries one that is allowed should they do otherwise. The replicas keep that sum closed if they do not.
+pub(super) fn rule_to_keep<'a>(study: &Study, roster: &'a Roster, liveness: &Liveness) -> Rule<&'a Name> {
+    let expected = study.retry_rule(roster);
+    let has_no_set = |_: &Rule<&Name>| {
+        let sites = study.standings(roster, liveness.wall_clock);
+        let ready =
+            sites.filter(|(_, site, standing)| standing.may_be_invited() && (liveness.online)(site.number));
+        study.allowed_sets(&expected, ready.map(|(name, ..)| name).collect()).next().is_none()
+    };
+    let hopeful = expected.applies().then(|| study.hopeful_rule(liveness.weights, roster));
+    hopeful.flatten().filter(has_no_set).unwrap_or(expected)
+}
 
 impl<'a> SchedulerContext<'a> {
     /// Whether the sites that have dealt their shares could make an allowed set.

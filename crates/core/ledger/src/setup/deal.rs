@@ -43,7 +43,8 @@ impl Setup {
             dealing.study == charter.digest() && dealing.committee == holders.digest,
             Refusal::WrongContext,
         )?;
-        let well_formed = (1..=charter.max_weight).contains(&dealing.weight)
+        let only_scores = charter.may_only_score(site) && !audit.format.is_8();
+        let well_formed = (u32::from(!only_scores)..=charter.max_weight).contains(&dealing.weight)
             && dealing.noise.is_some() == charter.privacy.is_some()
             && (is_verified || dealing.mask_key.is_valid());
         require(well_formed, Refusal::Malformed)?;

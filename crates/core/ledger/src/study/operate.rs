@@ -225,7 +225,7 @@ impl Study {
     /// The optimizer starts from rest, and the units are learned anew.
     fn go_on_from(&mut self, earlier: Version, format: Format) {
         let index = self.versions.index_of(earlier.number).expect("the caller has looked the version up");
-        self.calibration.go_on_with(self.opened_sums.note_restored(index));
+        self.calibration.go_back_to(self.opened_sums.note_restored(index, format), format);
         self.scores.go_back_to(
             earlier.number,
             |version| self.versions.is_deleted(version),

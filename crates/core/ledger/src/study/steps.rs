@@ -1,15 +1,14 @@
 //! How a study's rounds begin, go on and end.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use wardround_identity::{Digest, Name, PublicKey};
 use wardround_model::Metrics;
-use wardround_plan::{Forecast, RepeatCause};
+use wardround_plan::RepeatCause;
 use wardround_protocol::{AbortReason, Event, Invitation, Refusal, SiteMessage, Stage};
 
 use super::Study;
 use crate::audit::Audit;
-use crate::round::CohortTerms;
 use crate::setup::Checks;
 use crate::shared::Shared;
 use crate::{Batch, BootId, Deadline, Decision, Finding, Inquiry, NewVersion, Outcome, Round, ShareCheck};
@@ -57,7 +56,7 @@ impl Study {
             self.decide_in_round(self.rounds.last(), step, shared);
         }
         if self.round().is_some_and(|round| round.is_ready_to_seal(shared.nodes)) {
-            let rule = self.retry_rule(shared.roster);
+            let rule = self.rule_for_seals(shared.audit.format, shared.roster);
             self.rounds
                 .open_mut()
                 .into_iter()
@@ -83,6 +82,7 @@ impl Study {
                 | Decision::LeaveOut(..)
                 | Decision::Close
                 | Decision::Open(..)
+                | Decision::OpenSum { .. }
                 | Decision::Save(..)
                 | Decision::Score(..)
                 | Decision::Repeat { .. }
@@ -141,7 +141,7 @@ impl Study {
     }
 
     fn decide_in_round(&mut self, number: u64, decision: Decision, shared: &mut Shared) -> Outcome {
-        let rule = self.retry_rule(shared.roster);
+        let rule = self.rule_for_seals(shared.audit.format, shared.roster);
         let Some(round) = self.rounds.open_mut() else { return Outcome::NoOp };
         match decision {
             Decision::Invite(_) => Outcome::NoOp,
@@ -158,7 +158,9 @@ impl Study {
             Decision::LeaveOut(_) if !rule.applies() => Outcome::NoOp,
             Decision::LeaveOut(sites) => self.rounds.leave_out(sites, shared.audit),
             Decision::Close => round.close(&rule),
-            Decision::Open(held) => self.open(held, shared),
+            Decision::Open(held) if shared.audit.format.is_8() => self.open_in_format_8(held, shared),
+            Decision::Open(_) => Outcome::NoOp,
+            Decision::OpenSum { forecast, idle_sites } => self.open(forecast, idle_sites, shared),
             Decision::Save(new) => self.save(new, shared),
             Decision::Score(metrics) => self.score(metrics, shared),
             Decision::Repeat { after, .. } | Decision::Investigate(Inquiry { after, .. })
@@ -235,39 +237,6 @@ impl Study {
         }
     }
 
-    fn form_cohort(&mut self, shared: &mut Shared) -> Outcome {
-        let weights = self.round().map(Round::dealers_weights).unwrap_or_default();
-        if weights.len() >= self.settings().quorum as usize {
-            self.lower_cap_for(weights, shared);
-        }
-        let mut plan = self.forecast().plan.clone();
-        // Nobody knows which site an opened sum clipped, so a wider bound needs a waiver for all of its sites.
-        plan.clipping.is_fixed &= !self.opened_sums.is_waived_for_all(&self.charter.body, shared.roster);
-        let terms = CohortTerms {
-            graph: self.settings().graph,
-            plan,
-            weight_cap: self.weight_cap(),
-            cap_permit: self.opened_sums.needed_permit(&self.charter.body),
-        };
-        let Some(round) = self.rounds.open_mut() else { return Outcome::NoOp };
-        let outcome = round.form_cohort(terms, shared.authority, shared.audit);
-        if outcome == Outcome::Done {
-            self.opened_sums.note_cohort(round.weights(&round.invited, shared.roster));
-        }
-        outcome
-    }
-
-    /// Lowers the cap, if these declared weights of the latest round call for that and nothing forbids it.
-    fn lower_cap_for(&mut self, weights: BTreeMap<Name, u32>, shared: &mut Shared) {
-        let charter = &self.charter.body;
-        if let Some(weight_cap) = charter.needed_cap(self.weight_cap(), weights.values().copied())
-            && self.opened_sums.check_cap(weight_cap, self.newest().number, charter, shared.roster).is_ok()
-        {
-            self.opened_sums.lower_cap(weight_cap);
-            shared.audit.record(Event::CapLowered { round: self.rounds.last(), weight_cap, weights });
-        }
-    }
-
     /// An operator revokes a site because it distrusts what the site sends, and that includes the upload that has just been
     /// accepted. Once the sum is opened, the round goes on: the sum without that site would reveal its update.
     #[deny(clippy::wildcard_enum_match_arm)]
@@ -290,18 +259,6 @@ impl Study {
             }
             Stage::Keys | Stage::Deal | Stage::Unmask | Stage::Ended => {}
         }
-    }
-
-    /// Asks the holders for the shares that open the sum of the updates. From this entry on, it counts as opened.
-    fn open(&mut self, held: Forecast, shared: &mut Shared) -> Outcome {
-        let Some(round) = self.rounds.open_mut() else { return Outcome::NoOp };
-        let Some(sites) = round.open() else { return Outcome::NoOp };
-        let weights = round.weights(&sites, shared.roster);
-        let clipping = (!self.is_scoring()).then_some(held.plan.clipping);
-        self.opened_sums.note_opened(&sites, weights, clipping, shared.roster);
-        self.calibration.go_on_with(held);
-        shared.audit.record(Event::Opened { round: self.rounds.last() });
-        Outcome::Done
     }
 
     fn save(&mut self, new: NewVersion, shared: &mut Shared) -> Outcome {

@@ -44,6 +44,7 @@ impl Study {
         if self.has_patience_run_out() && self.course.has_amendment() {
             self.scores.renew_patience();
         }
+        self.opened_sums.begin_format_9(self.calibration.clipping(), &self.charter.body);
     }
 
     /// A backup begins, and the versions that it will fetch must not be deleted meanwhile.

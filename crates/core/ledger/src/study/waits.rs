@@ -57,8 +57,8 @@ impl Study {
             return None;
         }
         let failing = self.failing_sites_in_the_way(&rule, &ready)?;
-        // A round under way may well succeed, unless it needs a site that keeps failing.
-        if self.round().is_some() && failing.is_empty() {
+        // A round under way may well succeed, unless it needs a site that keeps failing or stays idle.
+        if self.round().is_some() && failing.is_empty() && self.opened_sums.refused_idle().is_none() {
             return None;
         }
         let missing = (self.allowed_sets(&rule, [&ready[..], &away[..]].concat()))
@@ -74,11 +74,12 @@ impl Study {
             exposed: exposed.into_iter().cloned().collect(),
             version: self.newest().number,
             repeats_a_saved_step: rule.repeats_a_saved_step(),
+            changed_terms: self.opened_sums.changed_terms(&rule, &ready, &self.charter.body),
         })
     }
 
     /// The sites that a waiver would have to name before the study could take a step from this version again, even with
-    /// all its sites online. The list is empty unless a site of the first time has left.
+    /// all its sites online. The list is empty unless a site of the first time has left, or may count otherwise now.
     pub fn exposed_by_going_back(&self, to: u64, roster: &Roster, now: Time) -> Vec<Name> {
         let Some(index) = self.versions.index_of(to) else { return Vec::new() };
         let sites = Vec::from_iter(self.sites_in_good_standing(roster, now).map(|(name, _)| name));

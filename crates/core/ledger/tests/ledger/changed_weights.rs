@@ -22,12 +22,15 @@ fn the_weight_of_a_site_that_was_in_no_opened_sum_does_not_matter() {
 }
 
 #[test]
-fn a_study_with_no_spare_sites_says_why_it_waits_and_goes_on_with_the_waiver_for_the_same_sites() {
+fn a_study_with_no_spare_sites_says_why_it_waits_and_goes_on_with_waivers_for_the_same_sites_and_that_one() {
     let mut rig = retry_with_one_more_sample_at(0);
     rig.order(Decision::Abort(AbortReason::RetryRule));
     let told = wait(&rig, 0..QUORUM as u32).unwrap().to_string();
     assert!(told.contains("number of samples has changed") && told.contains("--same-sites"), "{told}");
     rig.steer(Steering::AllowRetry(rig.waiver(&[])));
+    let told = wait(&rig, 0..QUORUM as u32).unwrap().to_string();
+    assert!(told.contains("--at-version 0 --site site-00`"), "{told}");
+    rig.steer(Steering::AllowRetry(rig.waiver(&[0])));
     form_cohort_with_one_more_sample_at(&mut rig, 0);
     assert!(seals(&mut rig, 0..QUORUM));
 }

@@ -11,6 +11,7 @@ use wardround_protocol::{
     Steering,
 };
 
+use crate::gate::{deal, long_study, saves};
 use crate::retries::{open_and_abort, restore, seals, wait};
 use crate::rig::*;
 
@@ -35,12 +36,60 @@ fn a_balanced_cohort_keeps_its_weights() {
 }
 
 #[test]
-fn the_cap_does_not_rise_when_sites_that_balance_the_heaviest_arrive() {
-    let mut rig = Rig::new();
-    deal(&mut rig, &LOPSIDED);
-    save(&mut rig, 0..4);
-    deal(&mut rig, &BALANCED);
-    assert_eq!(save(&mut rig, 0..7), Some(5));
+fn one_passing_absence_lowers_the_cap_for_one_version() {
+    let mut rig = long_study(7, 4, |_| {});
+    assert_eq!(caps_of(&mut rig, &[&BALANCED, &LOPSIDED, &BALANCED, &BALANCED]), [None, Some(5), None, None]);
+}
+
+/// The first site's update would be all that the two caps' sums differ by.
+#[test]
+fn the_cap_does_not_rise_if_that_would_show_a_heavy_site() {
+    let mut rig = long_study(7, 4, |_| {});
+    assert_eq!(caps_of(&mut rig, &[&JUST_BALANCED[..4], &JUST_BALANCED, &JUST_BALANCED]), [Some(2); 3]);
+}
+
+#[test]
+fn a_cohort_that_stays_lopsided_keeps_one_cap() {
+    assert_eq!(caps_of(&mut long_study(7, 4, |_| {}), &[&LOPSIDED[..]; 4]), [Some(5); 4]);
+}
+
+#[test]
+fn sites_that_come_and_go_raise_the_cap_ever_more_seldom() {
+    let cohorts = [&LOPSIDED[..], &BALANCED].repeat(12);
+    let caps = caps_of(&mut long_study(7, 4, |_| {}), &cohorts);
+    let uncapped = Vec::from_iter((0..caps.len()).filter(|&version| caps[version].is_none()));
+    assert_eq!(uncapped, [1, 5, 11, 21]);
+}
+
+#[test]
+fn a_site_that_is_idle_for_a_while_lowers_the_cap_only_for_that_while() {
+    const WEIGHTS: [u32; 4] = [90, 60, 30, 3];
+    let mut rig = long_study(4, 4, |_| {});
+    rig.updates.insert(3, 0.0);
+    assert!(!saves(&mut rig, &WEIGHTS, 0..4));
+    assert!((0..3).all(|_| saves(&mut rig, &WEIGHTS, 0..4)) && cap(&rig) == Some(3));
+    rig.updates.clear();
+    assert!((0..2).all(|_| saves(&mut rig, &WEIGHTS, 0..4)) && cap(&rig).is_none());
+}
+
+#[test]
+fn a_shown_site_that_only_scores_leaves_the_others_their_weights() {
+    let mut rig = long_study(4, 4, |charter| charter.shown_sites = [name(3)].into());
+    rig.updates.extend([(0, 0.6), (1, 0.3), (2, 0.0625), (3, 0.0)]);
+    deal(&mut rig, &[48, 32, 16, 0]);
+    rig.seal_with(0..4);
+    assert!(rig.review().is_ok() && cap(&rig).is_none());
+    rig.send_releases(0..4);
+    let mean = rig.unmask(&rig.masked_sum()).unwrap().files.model;
+    let step = f32::from_le_bytes(*mean.last_chunk().unwrap());
+    assert!((step - (48.0 * 0.6 + 32.0 * 0.3 + 1.0) / 96.0).abs() < 1e-6, "{step}");
+}
+
+#[test]
+fn only_a_shown_site_may_deal_no_weight() {
+    let mut rig = Rig::at(Stage::Deal);
+    let deal = SiteMessage::Deal(rig.deal(0, |dealing| dealing.weight = 0));
+    assert_ne!(rig.send(0, deal), Outcome::Done);
 }
 
 #[test]
@@ -72,9 +121,17 @@ fn a_site_that_does_not_move_costs_one_round_whatever_its_weight() {
 }
 
 #[test]
-fn more_idle_sites_than_there_may_be_colluders_leave_the_cap_as_it_is() {
+fn more_idle_sites_than_there_may_be_colluders_cost_one_round() {
+    const WEIGHTS: [u32; 10] = [100, 80, 60, 1, 1, 1, 1, 1, 1, 1];
+    let mut rig = long_study(10, 6, |_| {});
+    rig.updates.extend([(8, 0.0), (9, 0.0)]);
+    assert!(!saves(&mut rig, &WEIGHTS, 0..10) && (0..3).all(|_| saves(&mut rig, &WEIGHTS, 0..10)));
+}
+
+#[test]
+fn no_cap_helps_if_only_two_sites_have_moved() {
     let mut rig = Rig::new();
-    rig.updates.extend([(3, 0.0), (4, 0.0)]);
+    rig.updates.extend([(2, 0.0), (3, 0.0), (4, 0.0)]);
     deal(&mut rig, &[100, 3, 3, 50, 50]);
     rig.seal_with(0..5);
     assert_eq!((rig.conclude(), cap(&rig)), (Decision::Abort(AbortReason::TooFewMoved), None));
@@ -283,14 +340,13 @@ fn obstacle(rig: &Rig, weights: &[u32]) -> Option<CapObstacle> {
     wait.map(|wait| wait.obstacle)
 }
 
-/// The first sites form a cohort with these weights.
-fn deal(rig: &mut Rig, weights: &[u32]) {
-    rig.play_until(Stage::Deal);
-    for (site, &weight) in weights.iter().enumerate() {
-        let deal = rig.deal(site, |dealing| dealing.weight = weight);
-        assert_eq!(rig.send(site, SiteMessage::Deal(deal)), Outcome::Done);
-    }
-    rig.order(Decision::FormCohort);
+/// Saves a version with each of these cohorts, and returns their caps.
+fn caps_of(rig: &mut Rig, cohorts: &[&[u32]]) -> Vec<Option<u32>> {
+    let save_with = |weights: &&[u32]| {
+        deal(rig, weights);
+        save(rig, 0..weights.len())
+    };
+    cohorts.iter().map(save_with).collect()
 }
 
 fn after_a_just_balanced_sum() -> Rig {

@@ -37,7 +37,14 @@ fn a_study_without_spare_sites_asks_for_a_waiver_that_names_them_all_and_serves_
     for version in [2, 4] {
         assert!(Leader::new(0..QUORUM).never_decides(&rig));
         let (missing, failing, exposed) = (vec![], vec![], names(&[0, 1, 2, 3]));
-        let expected = RetryWait::Sites { missing, failing, exposed, version, repeats_a_saved_step: true };
+        let expected = RetryWait::Sites {
+            missing,
+            failing,
+            exposed,
+            version,
+            repeats_a_saved_step: true,
+            changed_terms: None,
+        };
         assert_eq!(wait(&rig, 0..4), Some(expected));
         rig.steer(Steering::AllowRetry(rig.waiver(&[0, 1, 2, 3])));
         rig.order(Leader::new(0..QUORUM).next(&rig).1);

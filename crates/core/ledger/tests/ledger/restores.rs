@@ -78,6 +78,7 @@ fn a_study_that_the_backup_lacks_uses_new_numbers_when_it_is_started_again() {
     let lost = (rig.round(), rig.version());
     restore(&mut rig, &backup);
     assert_eq!(rig.apply(rig.start_study(&[0, 1])), Outcome::Done);
+    rig.steer(Steering::AllowRetry(waiver_after_backup(&rig)));
     assert!(rig.round() > lost.0 && rig.version() > lost.1);
     assert_eq!(rig.ledger.study().unwrap().newest().step(), 0);
 }

@@ -53,7 +53,10 @@ fn a_wrong_share_of_a_mask_key_convicts_its_holder_and_the_others_suffice() {
     rig.send(UNCOUNTED, SiteMessage::Release(lie));
     assert!(matches!(rig.only_conviction(UNCOUNTED), Offence::WrongShare(_)));
     assert!(!rig.send_mask_keys(0..THRESHOLD - 1).ledger.can_review());
-    assert!(matches!(rig.send_mask_keys(THRESHOLD - 1..UNCOUNTED).review_reports(), Decision::Open(_)));
+    assert!(matches!(
+        rig.send_mask_keys(THRESHOLD - 1..UNCOUNTED).review_reports(),
+        Decision::OpenSum { .. }
+    ));
 }
 
 #[test]
@@ -84,7 +87,10 @@ fn a_wrong_share_of_a_histogram_seed_convicts_its_holder_and_a_later_confirmatio
         rig.ledger.screen(&name(site), &SiteMessage::Confirm(rig.confirmation(site, |_| {})))
     };
     assert_eq!(is_wanted(&rig, THRESHOLD - 1), Ok(true));
-    assert!(matches!(rig.send_confirmations(THRESHOLD - 1..THRESHOLD).review_reports(), Decision::Open(_)));
+    assert!(matches!(
+        rig.send_confirmations(THRESHOLD - 1..THRESHOLD).review_reports(),
+        Decision::OpenSum { .. }
+    ));
     assert_eq!(is_wanted(&rig, THRESHOLD), Ok(false));
 }
 
@@ -106,7 +112,7 @@ fn shares_of_a_wrong_secret_convict_their_dealer_whichever_secret_it_is() {
         });
         rig.form_cohort_with(liar, deal).play_until(Stage::Reports);
         let decision = rig.send_mask_keys(0..THRESHOLD).review_reports();
-        assert_eq!(matches!(decision, Decision::Open(_)), wrong == Secret::SelfSeed);
+        assert_eq!(matches!(decision, Decision::OpenSum { .. }), wrong == Secret::SelfSeed);
         rig.order(decision);
         if wrong == Secret::SelfSeed {
             let sum = rig.send_releases(0..THRESHOLD).masked_sum();

@@ -74,6 +74,17 @@ impl Charter {
         self.least_quorum.saturating_sub(self.shown_sites.len() as u32)
     }
 
+    /// Whether this site may take part with no weight, so that it only scores the models that the others train.
+    pub fn may_only_score(&self, site: &Name) -> bool {
+        self.trains() && self.privacy.is_none() && self.shown_sites.contains(site) && !self.shows_every_site()
+    }
+
+    /// The weight that this site deals. A shown site that declares one sample only scores, and has none. So all know that it
+    /// adds nothing, whereas an unknown site that does not move could be any of them.
+    pub fn weight_at(&self, site: &Name, samples: u64) -> u32 {
+        if samples == 1 && self.may_only_score(site) { 0 } else { self.weight_of(samples) }
+    }
+
     /// Whether no site is left to be pooled.
     pub fn shows_every_site(&self) -> bool {
         self.members.sites.as_ref().is_some_and(|sites| sites.is_subset(&self.shown_sites))

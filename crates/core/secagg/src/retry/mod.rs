@@ -7,22 +7,28 @@
 //! the same set then differ by just that change, which can be one patient's record. So a set that was opened before the
 //! step was saved may not be opened again.
 //!
-//! The difference of two sums is a weighted sum too, so the sites by which they differ must not be lopsided.
+//! Those two tests go by the sets alone, which is all that metrics and named sums depend on. Updates are also weighted, and
+//! some sites may not move, so [`UpdateSums`] judges every combination of their sums.
 //!
 //! A site whose own figures are shown is in no pooled figure. So the sets must also be safe without such sites.
 
+mod combinations;
+mod format_8;
 mod picks;
 mod site_set;
 mod span;
+mod updates;
+mod weight_history;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 pub use self::site_set::SiteSet;
 pub use self::span::is_safe;
 use self::span::{is_safe_for, is_spanned};
-use wardround_plan::is_lopsided;
+pub use self::updates::{OpenedUpdates, UpdateSums, Updates};
+pub use self::weight_history::WeightHistory;
 
-/// The most sets that one search tries, apart from the opened ones. It covers every subset of nine sites. Larger
+/// The most ways of choosing from the groups that one search tries. It covers every subset of nine sites. Larger
 /// studies have few opened sets, and so few ways of choosing, or else have an allowed set among the first that are tried.
 const MOST_TRIED: usize = 512;
 
@@ -39,8 +45,7 @@ pub struct Rule<T> {
     exempt: BTreeSet<T>,
     /// How many of the sets had been opened when a version was last saved on this model.
     outdated: usize,
-    /// Each site's weight in the last opened sum that had it.
-    opened_weights: BTreeMap<T, u32>,
+    weighing: Weighing<T>,
     /// The weight that each site would have in the next sum.
     next_weights: BTreeMap<T, u32>,
     /// The only set that is allowed, apart from exempt sites.
@@ -49,13 +54,27 @@ pub struct Rule<T> {
     shown: BTreeSet<T>,
 }
 
+/// How the rule judges the sites' terms in the sums.
+#[derive(Clone)]
+enum Weighing<T> {
+    /// The next sum has no updates, or has noise that protects them.
+    None,
+    Updates {
+        sums: UpdateSums<T>,
+        next_idle: Option<u32>,
+    },
+    Format8 {
+        opened_weights: BTreeMap<T, u32>,
+    },
+}
+
 impl<T: Ord + Copy> Rule<T> {
     /// The `exempt` sites are not protected, and hide nobody else: the rule treats them as if they were in no set.
     pub fn new(opened: impl IntoIterator<Item = BTreeSet<T>>, exempt: BTreeSet<T>) -> Self {
         let whole = Vec::from_iter(opened);
         let opened = whole.iter().map(|set| set - &exempt).collect();
-        let (opened_weights, next_weights, shown) = Default::default();
-        Self { opened, whole, exempt, outdated: 0, opened_weights, next_weights, kept: None, shown }
+        let (weighing, next_weights, shown) = (Weighing::None, BTreeMap::new(), BTreeSet::new());
+        Self { opened, whole, exempt, outdated: 0, weighing, next_weights, kept: None, shown }
     }
 
     /// The same rule for a study that shows these sites' own figures. Their updates are still protected.
@@ -72,9 +91,15 @@ impl<T: Ord + Copy> Rule<T> {
         Self { kept: Some(sites), ..self }
     }
 
-    /// The same rule for sites with these weights. A difference is judged only once all its sites' weights are known.
-    pub fn with_weights(self, opened_weights: BTreeMap<T, u32>, next_weights: BTreeMap<T, u32>) -> Self {
-        Self { opened_weights, next_weights, ..self }
+    /// The same rule for a sum of updates with these weights. A set's terms are judged only once all its sites' weights are
+    /// known. `next_idle` is how many of its sites are idle, if that is known or expected.
+    pub fn weighing(
+        self,
+        sums: UpdateSums<T>,
+        next_weights: BTreeMap<T, u32>,
+        next_idle: Option<u32>,
+    ) -> Self {
+        Self { weighing: Weighing::Updates { sums, next_idle }, next_weights, ..self }
     }
 
     /// The same rule for a step that was saved once the first `outdated` sets had been opened, and is now repeated.
@@ -94,6 +119,11 @@ impl<T: Ord + Copy> Rule<T> {
         self.outdated > 0
     }
 
+    /// Whether one of the `sites` is protected, and would have another weight than in an opened sum.
+    pub fn has_changed_weights(&self, sites: &[T]) -> bool {
+        sites.iter().any(|site| self.has_another_weight(site))
+    }
+
     /// Whether any sum was opened. If none was, the rule allows every set.
     pub fn applies(&self) -> bool {
         !self.opened.is_empty()
@@ -109,15 +139,7 @@ impl<T: Ord + Copy> Rule<T> {
             return true;
         }
         let whole = BTreeSet::from_iter(sites);
-        let protected = &whole - &self.exempt;
-        // With the exempt sites taken out, a set may be so small that its other sites look exposed already.
-        let exposes_only_the_exempt = || is_safe_for(&self.whole, &whole, |site| !self.exempt.contains(site));
-        self.kept.as_ref().is_none_or(|kept| kept - &self.exempt == protected)
-            && is_safe(&self.opened, &protected)
-            && !self.shows_changed_records(&protected)
-            && !self.has_lopsided_difference(&protected)
-            && (self.exempt.is_empty() || exposes_only_the_exempt())
-            && (self.shown.is_empty() || self.for_pooled_figures().allows(&whole - &self.shown))
+        self.allows_set(&whole) && self.allows_terms(&whole)
     }
 
     /// Subsets of `sites` that the rule allows and that are not lopsided, of `least` to `most` sites, the largest first.
@@ -136,7 +158,8 @@ impl<T: Ord + Copy> Rule<T> {
         for total in (least..=most.min(sites.len())).rev() {
             list_choices(&sizes, total, &mut Vec::new(), &mut choices);
         }
-        let tried = choices.into_iter().filter_map(move |counts| self.pick(&groups, &counts));
+        let budget = picks::budget_for(sites.len());
+        let tried = choices.into_iter().filter_map(move |counts| self.pick(&groups, &counts, &budget));
         let at_hand = BTreeSet::from_iter(sites);
         let exempt = &at_hand & &self.exempt;
         let repeatable = self.opened.iter().rev().filter(move |opened| opened.is_subset(&at_hand));
@@ -145,8 +168,8 @@ impl<T: Ord + Copy> Rule<T> {
     }
 
     /// Sites whose exemption lets `least` to `most` of `sites` be opened. As a rule they are the members of an opened set
-    /// that are not among `sites`, and as many others as must take their places. If that is not enough for any opened set,
-    /// as when a saved step is repeated, they are all the sites concerned.
+    /// that are not among `sites`, as many others as must take their places, and those whose weights have changed. If that is
+    /// not enough for any opened set, as when a saved step is repeated, they are all the sites concerned.
     pub fn exemptions_needed(&self, sites: &[T], least: usize, most: usize) -> BTreeSet<T> {
         let to_repeat = |opened: &BTreeSet<T>| -> BTreeSet<T> {
             let (free, newcomers): (BTreeSet<T>, BTreeSet<T>) =
@@ -159,12 +182,53 @@ impl<T: Ord + Copy> Rule<T> {
             eased.allowed_subsets(sites.to_vec(), least, most).next().is_some()
         };
         let mut choices = Vec::from_iter(self.opened.iter().rev().map(to_repeat));
+        let changed = BTreeSet::from_iter(sites.iter().copied().filter(|site| self.has_another_weight(site)));
+        if !changed.is_empty() {
+            choices.extend(Vec::from_iter(choices.iter().map(|few| few | &changed)));
+        }
         choices.sort_by_key(BTreeSet::len);
         choices.dedup();
         choices.into_iter().take(MOST_WAIVERS_TRIED).find(is_enough).unwrap_or_else(|| {
             let concerned = self.opened.iter().flatten().chain(sites);
             concerned.copied().filter(|site| self.applies() && !self.exempt.contains(site)).collect()
         })
+    }
+
+    /// The part of the rule that goes by the sets alone.
+    fn allows_set(&self, whole: &BTreeSet<T>) -> bool {
+        let protected = whole - &self.exempt;
+        // With the exempt sites taken out, a set may be so small that its other sites look exposed already.
+        let exposes_only_the_exempt = || is_safe_for(&self.whole, whole, |site| !self.exempt.contains(site));
+        self.kept.as_ref().is_none_or(|kept| kept - &self.exempt == protected)
+            && is_safe(&self.opened, &protected)
+            && !self.shows_changed_records(&protected)
+            && (self.exempt.is_empty() || exposes_only_the_exempt())
+            && (self.shown.is_empty() || self.for_pooled_figures().allows(whole - &self.shown))
+    }
+
+    /// The part of the rule that goes by the sites' terms in the sums of updates.
+    fn allows_terms(&self, whole: &BTreeSet<T>) -> bool {
+        match &self.weighing {
+            Weighing::None => true,
+            Weighing::Updates { sums, next_idle } => {
+                let weigh = |site: &T| Some((*site, *self.next_weights.get(site)?));
+                let weights: Option<BTreeMap<T, u32>> = whole.iter().map(weigh).collect();
+                weights.is_none_or(|weights| {
+                    !sums.expose_a_site(&Updates::new(weights, *next_idle), &self.exempt)
+                })
+            }
+            Weighing::Format8 { opened_weights } => {
+                !self.has_lopsided_difference(&(whole - &self.exempt), opened_weights)
+            }
+        }
+    }
+
+    fn has_another_weight(&self, site: &T) -> bool {
+        let (Weighing::Updates { sums, .. }, Some(&weight)) = (&self.weighing, self.next_weights.get(site))
+        else {
+            return false;
+        };
+        self.protects(*site) && sums.has_changed(site, weight)
     }
 
     /// Figures are pooled by their numbers of records, so the weights play no part in this rule.
@@ -179,18 +243,6 @@ impl<T: Ord + Copy> Rule<T> {
         self.repeats_a_saved_step()
             && is_spanned(&self.opened, set)
             && !is_spanned(&self.opened[self.outdated..], set)
-    }
-
-    /// Whether this set's sum, less an opened one, would be nearly one site's update because of the weights. Differences
-    /// of one or two sites are left to [`is_safe`].
-    fn has_lopsided_difference(&self, set: &BTreeSet<T>) -> bool {
-        let is_lopsided_beside = |opened: &BTreeSet<T>| {
-            let left = opened.difference(set).map(|site| self.opened_weights.get(site).copied());
-            let joined = set.difference(opened).map(|site| self.next_weights.get(site).copied());
-            let weights: Option<Vec<u32>> = left.chain(joined).collect();
-            weights.is_some_and(|weights| weights.len() > 2 && is_lopsided(weights))
-        };
-        !self.opened.contains(set) && self.opened.iter().any(is_lopsided_beside)
     }
 
     fn groups(&self, sites: &[T]) -> Vec<Vec<T>> {

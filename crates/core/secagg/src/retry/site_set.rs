@@ -7,6 +7,10 @@ use serde::{Deserialize, Serialize};
 pub struct SiteSet(#[serde(with = "serde_bytes")] Vec<u8>);
 
 impl SiteSet {
+    pub fn len(&self) -> usize {
+        self.0.iter().map(|bits| bits.count_ones() as usize).sum()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.iter().all(|&bits| bits == 0)
     }

@@ -30,7 +30,9 @@ impl Round {
         let is_derived =
             ring == Ring::complete(size) || ring == Ring::for_cohort(size, quorum, charter.colluders);
         require(is_derived, Misbehaviour::WrongRing)?;
-        let totals = u64::from(size)..=u64::from(size) * u64::from(weights.heaviest);
+        // A shown site may have no weight.
+        let least_total = u64::from(size).saturating_sub(charter.shown_sites.len() as u64);
+        let totals = least_total..=u64::from(size) * u64::from(weights.heaviest);
         let plausible = weights.sites == size
             && weights.heaviest <= context.capped(charter.max_weight)
             && totals.contains(&weights.total);

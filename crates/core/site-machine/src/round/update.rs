@@ -299,7 +299,7 @@ impl Round {
                     site_secret: turn.me.key.derive_secret("wardround metric blur v1"),
                     round_secret: secrets.mark_key(),
                 };
-                let seed = rounding_seed(&turn.me.name, self.invited.invitation().base.step());
+                let seed = rounding_seed(&turn.me.name, self.invited.invitation().era());
                 let update =
                     PlannedUpdate { base, trained, weight: context.capped(turn.write_ahead.weight), seed };
                 let work = Work::Planned { update, reporter, slot, mark_key: secrets.mark_key() };

@@ -255,6 +255,7 @@ impl Authors {
             | Event::Convicted { .. }
             | Event::Invited { .. }
             | Event::CapLowered { .. }
+            | Event::CapRaised { .. }
             | Event::Deleted { .. }
             | Event::CohortFormed { .. }
             | Event::Withdrew { .. }

@@ -83,6 +83,7 @@ impl Study {
         if self.is_amended_late {
             self.patience = Patience::default();
         }
+        self.retries.begin_format_9();
     }
 
     pub fn new(charter: Charter, settings: &Settings) -> Self {
@@ -117,7 +118,7 @@ impl Study {
     #[deny(clippy::wildcard_enum_match_arm)]
     pub fn record(&mut self, line: Line, shared: Shared) -> Result<(), Flaw> {
         let Shared { format, root_key, roster, tally } = shared;
-        if let Event::Sealed { round, .. } | Event::Opened { round } = line.event {
+        if let Event::Sealed { round, .. } | Event::Opened { round, .. } = line.event {
             self.round(round)?.check_none_is_shut_out()?;
         }
         let due_number = self.due_number.take();
@@ -156,13 +157,17 @@ impl Study {
             Event::Sealed { round, sites } => {
                 self.round(round)?.seal(&sites)?;
                 let weights = self.round(round)?.standing_weights();
-                self.retries.seal(round, &sites, &weights, &self.charter)?;
+                self.retries.seal(round, &sites, &weights, &self.charter, format)?;
             }
             Event::Confirmed { round } => self.round(round)?.confirm()?,
-            Event::Opened { round } => {
+            Event::Opened { round, idle_sites } => {
                 self.round(round)?.open()?;
                 let weights = self.round(round)?.standing_weights();
-                ensure(self.needed_cap(&weights).is_none(), Flaw::LopsidedSum(round))?;
+                let cap = self.retries.weight_cap();
+                ensure(!self.charter.is_lopsided(cap, weights.values().copied()), Flaw::LopsidedSum(round))?;
+                if !format.is_8() {
+                    self.retries.check_terms(round, &weights, &idle_sites, &self.charter)?;
+                }
                 self.retries.open(weights);
             }
             Event::CapAllowed { permit, .. } => {
@@ -188,9 +193,23 @@ impl Study {
                 self.charter.check_cap(weight_cap, self.cap_permit.as_ref()).or(Err(Flaw::UnsignedCap))?;
                 self.retries.lower_cap(weight_cap)?;
             }
+            Event::CapRaised { round, weight_cap, weights } => {
+                self.round(round)?.weigh_for_cap(&weights, |_| None)?;
+                ensure(!format.is_8(), Flaw::WrongCap)?;
+                self.retries.raise_cap(weight_cap, &Vec::from_iter(weights.into_values()), &self.charter)?;
+            }
             Event::RetryAllowed { waiver, .. } => self.waive(&waiver, root_key)?,
             Event::Saved {
-                round, version, hash, parent, sites, weight_cap, epsilon_spent, metrics, ..
+                round,
+                version,
+                hash,
+                parent,
+                sites,
+                weight_cap,
+                clip_norm,
+                epsilon_spent,
+                metrics,
+                ..
             } => {
                 ensure(!self.patience.has_run_out(&self.charter), Flaw::WrongPatience)?;
                 if let Some(rule) = &self.charter.best
@@ -200,6 +219,7 @@ impl Study {
                 }
                 self.round(round)?.save(&sites)?;
                 ensure(weight_cap == self.retries.weight_cap(), Flaw::WrongCap)?;
+                ensure(self.retries.clips_alike(clip_norm) || format.is_8(), Flaw::UnsafeRetry(round))?;
                 self.extend_chain(version, hash, parent)?;
                 tally.saved += 1;
                 tally.counted += self.close_round();

@@ -17,5 +17,6 @@ mod stored;
 mod story;
 mod studies;
 mod tampering;
+mod terms;
 mod weights;
 mod withheld;

@@ -81,7 +81,7 @@ fn round_events(round: u64, sites: &[String]) -> Vec<Event> {
     events.extend([
         Event::Sealed { round, sites: names(&all) },
         Event::Confirmed { round },
-        Event::Opened { round },
+        Event::Opened { round, idle_sites: Vec::new() },
         saved(round, round, &all),
     ]);
     events

@@ -62,8 +62,9 @@ async fn check_that_it_can_go_on(
     let names = Vec::from_iter(exposed.iter().map(Name::as_str));
     ensure!(
         exposed.iter().all(|site| waivers.iter().any(|waiver| waiver.body.sites.contains(site))),
-        "nothing was changed, because no round could start after this restore. A site has left since version \
-         {from_version}, and repeating that step without it could expose the update of {}. Enrol more sites, or ask those \
+        "nothing was changed, because no round could start after this restore. Since version {from_version}, a site \
+         has left, changed its samples or been idle, or the cluster has been upgraded. So repeating that step could expose \
+         the update of {}. Enrol more sites, or ask those \
          hospitals, have the root run `wardround study sign-waiver` with `--at-version {version} --site {}`, and add that \
          file to this command with --waiver",
         names.join(", "),

@@ -46,8 +46,8 @@ pub struct WaiverArgs {
     /// A site whose update may be exposed; repeat it for each
     #[arg(long = "site", value_name = "NAME", required_unless_present_any = ["after_backup", "same_sites"])]
     sites: Vec<Name>,
-    /// After `study restore` or a change in a site's samples, let the same sites repeat their steps. That may show how their records have changed, but
-    /// each site's whole update stays protected
+    /// After `study restore`, let the same sites repeat their steps. That may show how their records have changed, but
+    /// each site's whole update stays protected. So a site whose samples have changed needs a waiver with --site too
     #[arg(long, conflicts_with_all = ["sites", "after_backup"])]
     same_sites: bool,
     /// Let a cluster that was restored from a backup go on, although it cannot know which sums were opened since.
@@ -203,7 +203,37 @@ pub fn waiver(args: WaiverArgs, output: Output) -> Result<()> {
     files::write_json(&out, &waiver)?;
     let (name, out) = (&charter.body.name, out.display());
     let text = format!(
-        "Signed a waiver for version {version} of {name}. Give {out} to the operator for `study allow-retry`."
+        "Signed a waiver for version {version} of {name}.\n\nWhat you give up: {}\n\n\
+         If you accept that, give {out} to the operator for `study allow-retry`. If not, delete it.",
+        describe_waiver(&waiver.body)
     );
     output.print(&waiver.body, text)
+}
+
+fn describe_waiver(waiver: &RetryWaiver) -> String {
+    let mut risks = Vec::new();
+    if waiver.is_for_the_same_sites() {
+        risks.push(
+            "the same hospitals may repeat each step that a restore has undone, once. Anyone who can read versions can \
+             subtract the two results, and see how the hospitals' records have changed in between. No hospital's whole \
+             update is given up, so the study still waits if a site may count otherwise than the first time."
+                .to_owned(),
+        );
+    }
+    if !waiver.sites.is_empty() {
+        let sites = Vec::from_iter(waiver.sites.iter().map(Name::as_str)).join(", ");
+        risks.push(format!(
+            "the whole update of {sites} may be exposed, in the next step and in each that a restore has undone. The \
+             nodes can see it, and so can anyone who reads versions if the step was saved before."
+        ));
+    }
+    if waiver.after_backup.is_some() {
+        risks.push(
+            "the cluster does not know which sums were opened after its backup. If a step is made again by other \
+             hospitals than the first time, anyone who kept the lost version can get one hospital's whole update. Have \
+             all hospitals online before the study goes on."
+                .to_owned(),
+        );
+    }
+    risks.join(" Also, ")
 }

@@ -6,7 +6,7 @@ use wardround_fixtures::{CurrentStudy, MaskedSum, UnmaskAtOnce, Unmasked};
 use wardround_identity::Digest;
 use wardround_ledger::{Batch, BootId, Command, Decision, NewVersion, Outcome, ProvenUpload, Verdict};
 use wardround_plan::RepeatCause;
-use wardround_protocol::{SiteMessage, Stage, Version};
+use wardround_protocol::{AbortReason, SiteMessage, Stage, Version};
 use wardround_secagg::{Pass, Secret};
 
 use super::{Rig, boot_ids, name};
@@ -19,7 +19,11 @@ pub fn edited(mut new: NewVersion, edit: impl FnOnce(&mut NewVersion)) -> NewVer
 impl Rig {
     /// A decision to open the updates, whatever the size reports say.
     pub fn opening(&self) -> Decision {
-        Decision::Open(self.ledger.study().unwrap().forecast().clone())
+        let forecast = self.ledger.study().unwrap().forecast().clone();
+        if self.ledger.format() == Some(8) {
+            return Decision::Open(forecast);
+        }
+        Decision::OpenSum { forecast, idle_sites: 0 }
     }
 
     /// A decision to repeat the round after this pass, whatever the size reports say.
@@ -190,20 +194,36 @@ impl Rig {
 
     /// Plays a sealed round to its end as a real leader would, and returns the decision that ended it.
     pub fn conclude(&mut self) -> Decision {
-        let holders = self.ledger.round().unwrap().progress().holders;
-        let holders = Vec::from_iter((0..=self.invited).filter(|&site| holders.contains(&name(site))));
+        self.review().map_or_else(|ending| ending, |()| self.save_opened_sum())
+    }
+
+    /// Plays a sealed round until its sum is opened. If it ends before that, the error is the decision that ended it.
+    pub fn review(&mut self) -> Result<(), Decision> {
+        let holders = self.holders();
         holders.iter().for_each(|&site| _ = self.send_confirmations(site..site + 1));
         holders.iter().for_each(|&site| _ = self.send_mask_keys(site..site + 1));
-        let mut decision = self.review_reports();
-        if let Decision::Open(_) = decision {
-            self.order(decision);
-            holders.iter().for_each(|&site| _ = self.send_releases(site..site + 1));
-            let save =
-                |it: Unmasked| Decision::Save(edited(it.new, |it| it.storing_nodes = boot_ids(&[0, 1])));
-            decision = self.unmask(&self.masked_sum()).map_or_else(|end| end, save);
-        }
+        let decision = self.review_reports();
+        let Decision::OpenSum { forecast, .. } = decision.clone() else {
+            self.order(decision.clone());
+            return Err(decision);
+        };
+        self.order(if self.ledger.format() == Some(8) { Decision::Open(forecast) } else { decision });
+        // The replicas may have kept the sum closed.
+        self.ledger.round().map(|_| ()).ok_or(Decision::Abort(AbortReason::RetryRule))
+    }
+
+    /// Plays the rest of a round whose sum is opened, and returns the decision that ended it.
+    pub fn save_opened_sum(&mut self) -> Decision {
+        self.holders().into_iter().for_each(|site| _ = self.send_releases(site..site + 1));
+        let save = |it: Unmasked| Decision::Save(edited(it.new, |it| it.storing_nodes = boot_ids(&[0, 1])));
+        let decision = self.unmask(&self.masked_sum()).map_or_else(|end| end, save);
         self.order(decision.clone());
         decision
+    }
+
+    fn holders(&self) -> Vec<usize> {
+        let holders = self.ledger.round().unwrap().progress().holders;
+        (0..=self.invited).filter(|&site| holders.contains(&name(site))).collect()
     }
 
     fn send_each(&mut self, sites: Range<usize>, message: impl Fn(&Self, usize) -> SiteMessage) -> &mut Self {

@@ -37,8 +37,8 @@ impl Round {
         if pass == Pass::Updates {
             let counted = cohort.members().iter().zip(seal.counted()).filter(|(_, counted)| **counted);
             let weights = counted.map(|(member, _)| member.dealing.body.weight);
-            let needed_cap = self.invited.charter().needed_cap(cohort.context().weight_cap, weights);
-            require(needed_cap.is_none(), Misbehaviour::LopsidedSum)?;
+            let is_lopsided = self.invited.charter().is_lopsided(cohort.context().weight_cap, weights);
+            require(!is_lopsided, Misbehaviour::LopsidedSum)?;
         }
         let message = match pass {
             Pass::Reports => SiteMessage::Release(turn.me.key.sign(cohort.mask_keys(&endorsed))),

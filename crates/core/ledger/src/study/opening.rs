@@ -1,0 +1,133 @@
+//! What the record of opened sums means for a round: its cap on weights, its clipping, and whether its sum is opened.
+
+use std::collections::BTreeMap;
+
+use wardround_identity::Name;
+use wardround_plan::{Clipping, Forecast};
+use wardround_protocol::release::Format;
+use wardround_protocol::{AbortReason, Event};
+use wardround_secagg::retry::Rule;
+
+use super::Study;
+use crate::opened_sums::{Forbidden, Outlook, ReviewedSum};
+use crate::round::CohortTerms;
+use crate::shared::Shared;
+use crate::{Outcome, Roster, Round};
+
+impl Study {
+    /// The retry rule for the newest version, if the sites do as they did in the last attempt.
+    pub(crate) fn retry_rule<'a>(&self, roster: &'a Roster) -> Rule<&'a Name> {
+        self.rule_with(Outlook { idle: self.opened_sums.refused_idle(), ..Outlook::default() }, roster)
+    }
+
+    /// The retry rule at its most hopeful, if that is another: the idle sites move again, and the sites deal the weights that
+    /// they have `announced`. Only a round can show whether they do.
+    pub(crate) fn hopeful_rule<'a>(
+        &self,
+        announced: &[Option<u32>],
+        roster: &'a Roster,
+    ) -> Option<Rule<&'a Name>> {
+        let weights = if self.round().and_then(Round::intake).is_some() { &[] } else { announced };
+        let is_another =
+            self.opened_sums.refused_idle().is_some() || self.opened_sums.has_other_weights_than(weights);
+        is_another.then(|| self.rule_with(Outlook { weights, idle: None }, roster))
+    }
+
+    /// The rule that a set must keep to be sealed. Nobody knows by then how many of its sites are idle.
+    pub(super) fn rule_for_seals<'a>(&self, format: Format, roster: &'a Roster) -> Rule<&'a Name> {
+        if format.is_8() {
+            return self.opened_sums.rule_of_format_8(&self.charter.body, roster);
+        }
+        self.rule_with(Outlook::default(), roster)
+    }
+
+    pub(super) fn form_cohort(&mut self, shared: &mut Shared) -> Outcome {
+        let weights = self.round().map(Round::dealers_weights).unwrap_or_default();
+        if weights.len() >= self.settings().quorum as usize {
+            self.raise_cap_for(&weights, shared);
+            self.lower_cap_for(weights, shared);
+        }
+        let (charter, mut plan) = (&self.charter.body, self.forecast().plan.clone());
+        if shared.audit.format.is_8() {
+            plan.clipping.is_fixed &= !self.opened_sums.is_waived_for_all(charter, shared.roster);
+        } else if !self.is_scoring() {
+            plan.clipping = self.opened_sums.next_clipping(plan.clipping, charter, shared.roster);
+        }
+        let terms = CohortTerms {
+            graph: self.settings().graph,
+            plan,
+            weight_cap: self.weight_cap(),
+            cap_permit: self.opened_sums.needed_permit(charter),
+        };
+        let Some(round) = self.rounds.open_mut() else { return Outcome::NoOp };
+        let outcome = round.form_cohort(terms, shared.authority, shared.audit);
+        if outcome == Outcome::Done {
+            self.opened_sums.note_cohort(round.weights(&round.invited, shared.roster));
+        }
+        outcome
+    }
+
+    /// Lowers the cap, if these declared weights of the latest round call for that and nothing forbids it.
+    pub(super) fn lower_cap_for(&mut self, weights: BTreeMap<Name, u32>, shared: &mut Shared) {
+        let charter = &self.charter.body;
+        if let Some(weight_cap) = charter.needed_cap(self.weight_cap(), weights.values().copied())
+            && self.opened_sums.check_cap(weight_cap, self.newest().number, charter, shared.roster).is_ok()
+        {
+            self.opened_sums.lower_cap(weight_cap);
+            shared.audit.record(Event::CapLowered { round: self.rounds.last(), weight_cap, weights });
+        }
+    }
+
+    /// Asks the holders for the shares that open the sum of the updates, or aborts the round if the gate forbids that. From
+    /// this entry on, the sum counts as opened.
+    pub(super) fn open(&mut self, held: Forecast, idle_sites: u32, shared: &mut Shared) -> Outcome {
+        let (number, is_scoring) = (self.rounds.last(), self.is_scoring());
+        let Some(round) = self.rounds.open_mut() else { return Outcome::NoOp };
+        let Some((sites, context)) = round.reviewable_sites().zip(round.context()) else {
+            return Outcome::NoOp;
+        };
+        let weights = round.weights(&sites, shared.roster);
+        let is_fixed = context.plan.clipping.is_fixed || held.plan.clipping.is_fixed;
+        let clipping = (!is_scoring).then_some(Clipping { is_fixed, ..context.plan.clipping });
+        let idle = if is_scoring { sites.len() as u32 } else { idle_sites };
+        let sum = ReviewedSum { sites: &sites, weights, idle, clipping };
+        match self.opened_sums.admit(sum, &self.charter.body, shared.roster) {
+            Ok(idle_sites) => {
+                round.open();
+                self.calibration.go_on_with(held);
+                shared.audit.record(Event::Opened { round: number, idle_sites });
+                Outcome::Done
+            }
+            Err(Forbidden) => self.abort(number, AbortReason::RetryRule, shared),
+        }
+    }
+
+    /// Format 8 had no gate at this step.
+    pub(super) fn open_in_format_8(&mut self, held: Forecast, shared: &mut Shared) -> Outcome {
+        let Some(round) = self.rounds.open_mut() else { return Outcome::NoOp };
+        let Some(sites) = round.reviewable_sites() else { return Outcome::NoOp };
+        round.open();
+        let weights = round.weights(&sites, shared.roster);
+        let clipping = (!self.is_scoring()).then_some(held.plan.clipping);
+        self.opened_sums.note_opened(&sites, weights, clipping, shared.roster);
+        self.calibration.go_on_with(held);
+        shared.audit.record(Event::Opened { round: self.rounds.last(), idle_sites: Vec::new() });
+        Outcome::Done
+    }
+
+    /// Lets the cap rise again, if a cohort with these declared weights no longer needs it.
+    fn raise_cap_for(&mut self, weights: &BTreeMap<Name, u32>, shared: &mut Shared) {
+        if shared.audit.format.is_8() || self.is_scoring() {
+            return;
+        }
+        if self.opened_sums.raise_cap(&Vec::from_iter(weights.values().copied()), &self.charter.body) {
+            let (round, weight_cap) = (self.rounds.last(), self.weight_cap());
+            shared.audit.record(Event::CapRaised { round, weight_cap, weights: weights.clone() });
+        }
+    }
+
+    fn rule_with<'a>(&self, outlook: Outlook, roster: &'a Roster) -> Rule<&'a Name> {
+        let idle = if self.is_scoring() { Some(u32::MAX) } else { outlook.idle };
+        self.opened_sums.rule(Outlook { idle, ..outlook }, &self.charter.body, roster)
+    }
+}

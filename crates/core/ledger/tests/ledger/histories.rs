@@ -1,0 +1,277 @@
+//! Random histories, attacked from outside: every sum that is opened on one model is kept, and solved for each site.
+//!
+//! The attacker knows nothing of the retry rule. It reads each site's term off the integers that the site has sent, and takes
+//! the sites' updates for unrelated. `HISTORIES=10000` plays more of them, and prints how often studies waited for the root.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rand::prelude::*;
+use rayon::prelude::*;
+use wardround_fixtures::CurrentStudy;
+use wardround_identity::Name;
+use wardround_ledger::Decision;
+use wardround_plan::ClipNorm;
+use wardround_protocol::{AbortReason, Charter, RetryWait, SiteMessage, Stage, Steering};
+
+use crate::gate::set_rounds;
+use crate::retries::restore;
+use crate::rig::*;
+
+const SIZES: [usize; 3] = [3, 5, 12];
+const ROUNDS: usize = 12;
+const USUAL_UPDATE: f32 = 1e-4;
+
+#[test]
+fn no_history_lets_a_reader_solve_for_a_site_that_no_waiver_names() {
+    let count = std::env::var("HISTORIES").map_or(36, |count| count.parse().unwrap());
+    let histories: Vec<_> = (0..count).into_par_iter().map(|seed| History::play(seed, false)).collect();
+    for sites in SIZES {
+        let of_size = || histories.iter().filter(|it| it.weights.len() == sites);
+        let total = |count: fn(&History) -> usize| of_size().map(count).sum::<usize>();
+        println!(
+            "{sites} sites: {} histories saved {} versions and opened {} further sums on a model; {} waited for \
+             --same-sites, and {} for a waiver with names",
+            of_size().count(),
+            total(|it| it.eras.len() - 1),
+            total(|it| it.sums.values().map(|sums| sums.len() - 1).sum()),
+            total(|it| it.waited_for_the_same_sites.into()),
+            total(|it| it.waited_for_names.into()),
+        );
+    }
+    let leaks = Vec::from_iter(histories.iter().filter_map(|history| history.leak.as_ref()));
+    assert!(leaks.is_empty(), "{} histories leak, such as {}", leaks.len(), leaks[0]);
+    let retries = histories.iter().flat_map(|it| it.sums.values()).filter(|sums| sums.len() > 1).count();
+    assert!(retries as u64 > count / 2, "only {retries} models had several sums");
+}
+
+#[test]
+fn the_same_attack_isolates_sites_under_the_rules_of_format_8() {
+    assert!((0..200).into_par_iter().any(|seed| History::play(seed, true).leak.is_some()));
+}
+
+struct History {
+    rig: Rig,
+    rng: StdRng,
+    seed: u64,
+    weights: Vec<u32>,
+    quorum: usize,
+    idle: BTreeSet<usize>,
+    /// Whether a site has stopped or begun to move since the last version. Two that swap within a step would go unnoticed.
+    has_switched: bool,
+    /// The era of each version.
+    eras: Vec<usize>,
+    /// For each era, the [terms](Self::terms) of each opened sum.
+    sums: BTreeMap<usize, Vec<Vec<(f64, f64)>>>,
+    /// The eras and the sites that any waiver has covered.
+    waived: BTreeSet<(usize, usize)>,
+    waited_for_the_same_sites: bool,
+    waited_for_names: bool,
+    leak: Option<String>,
+}
+
+impl History {
+    fn play(seed: u64, in_format_8: bool) -> Self {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let sites = SIZES[seed as usize % SIZES.len()];
+        let quorum = rng.random_range((sites / 2).max(3)..=sites);
+        let clip_norm = if rng.random_ratio(1, 4) { ClipNorm::MEDIAN } else { ClipNorm::Outliers };
+        let terms = |charter: &mut Charter| {
+            (charter.max_weight, charter.scores_last, charter.limits.clip_norm) = (20_000, true, clip_norm);
+        };
+        let signed = if in_format_8 { Rig::signed_in_format_8 } else { Rig::signed };
+        let mut history = Self {
+            rig: signed(sites, quorum, terms),
+            weights: (0..sites).map(|_| (100.0 * 30f64.powf(rng.random())) as u32).collect(),
+            rng,
+            seed,
+            quorum,
+            idle: BTreeSet::new(),
+            has_switched: false,
+            eras: vec![0],
+            sums: BTreeMap::new(),
+            waived: BTreeSet::new(),
+            waited_for_the_same_sites: false,
+            waited_for_names: false,
+            leak: None,
+        };
+        set_rounds(&mut history.rig, 999);
+        for _ in 0..ROUNDS {
+            history.let_things_happen();
+            history.play_a_round();
+        }
+        history
+    }
+
+    fn let_things_happen(&mut self) {
+        let (sites, site) = (self.weights.len(), self.rng.random_range(0..self.weights.len()));
+        if self.rng.random_ratio(1, 8) {
+            self.weights[site] = (f64::from(self.weights[site]) * self.rng.random_range(0.8..2.0)) as u32;
+        }
+        if sites > 3 && !self.has_switched && self.rng.random_ratio(1, 8) {
+            self.has_switched = true;
+            let wakes = self.idle.len() + 3 >= sites || self.rng.random();
+            if !(wakes && self.idle.pop_first().is_some()) {
+                self.idle.insert(site);
+            }
+        }
+        if self.rig.version() > 0 && self.rng.random_ratio(1, 6) {
+            if self.rng.random_ratio(1, 3) {
+                self.score();
+            }
+            let to = self.rng.random_range(0..self.eras.len());
+            restore(&mut self.rig, to as u64);
+            self.eras.push(self.eras[to]);
+        }
+    }
+
+    /// The study ends with a scoring round, and is amended to go on.
+    fn score(&mut self) {
+        let (rig, sites) = (&mut self.rig, self.weights.len());
+        set_rounds(rig, rig.version());
+        if rig.ledger.study().unwrap().is_scoring() {
+            crate::gate::deal(rig, &self.weights);
+            if crate::retries::seals(rig, 0..sites) {
+                rig.play_until(Stage::Unmask);
+                rig.send_releases(0..sites).order(Decision::Score(None));
+            } else {
+                rig.order(Decision::Abort(AbortReason::RetryRule));
+            }
+        }
+        set_rounds(rig, 999);
+    }
+
+    fn play_a_round(&mut self) {
+        let (sites, era) = (self.weights.len(), *self.eras.last().unwrap());
+        let absent =
+            if self.rng.random_ratio(1, 3) { self.rng.random_range(0..=sites - self.quorum) } else { 0 };
+        self.sign_what_status_asks_for(sites - absent);
+        // A site's records, and so its update, go by the model alone.
+        let of_model = &mut StdRng::seed_from_u64(self.seed << 16 | era as u64);
+        self.rig.update = USUAL_UPDATE * of_model.random_range(1.0..8.0);
+        self.rig.updates =
+            of_model.random_ratio(1, 3).then(|| (of_model.random_range(0..sites), 0.5)).into_iter().collect();
+        self.rig.updates.extend(self.idle.iter().map(|&site| (site, 0.0)));
+
+        let rig = &mut self.rig;
+        rig.order(Decision::Invite((0..sites).map(name).collect()));
+        rig.send_keys(0..sites).order(Decision::FormCommittee);
+        for (site, &weight) in self.weights.iter().enumerate() {
+            rig.send(site, SiteMessage::Deal(rig.deal(site, |dealing| dealing.weight = weight)));
+        }
+        rig.order(Decision::FormCohort);
+        rig.send_withdrawals(sites - absent..sites);
+        let mut counted = Vec::from_iter(0..sites - absent);
+        counted.iter().for_each(|&site| _ = rig.accept([site]));
+        if self.rng.random_ratio(1, 4) || rig.ledger.format() == Some(8) {
+            // This leader is careless, so only the replicas stand in its way.
+            counted.shuffle(&mut self.rng);
+            let left_out =
+                counted.split_off(self.rng.random_range(self.quorum..=counted.len() + 2).min(counted.len()));
+            rig.decide(Decision::LeaveOut(left_out.into_iter().map(name).collect()));
+        } else if let Some((_, decision @ Decision::LeaveOut(_))) =
+            Leader::new(0..sites - absent).within(Duration::from_secs(1), rig)
+        {
+            rig.order(decision);
+        }
+        rig.decide(Decision::Close);
+        boot_ids(&[0, 1]).into_iter().for_each(|node| _ = rig.store(node));
+        if rig.ledger.cursor().stage != Stage::Confirm {
+            return rig.order(Decision::Abort(AbortReason::RetryRule));
+        }
+        let terms = self.terms();
+        if self.rig.review().is_err() {
+            return;
+        }
+        self.attack(era, terms);
+        if self.rng.random_ratio(1, 4) {
+            self.rig.order(Decision::Abort(AbortReason::RejectedByValidation));
+        } else if let Decision::Save(_) = self.rig.save_opened_sum() {
+            self.eras.push(era + 1);
+            self.has_switched = false;
+        }
+    }
+
+    /// The root helps only if the study would wait even with all its sites online, or else now and then.
+    fn sign_what_status_asks_for(&mut self, online: usize) {
+        let (sites, era) = (self.weights.len(), *self.eras.last().unwrap());
+        let online = if self.rng.random_ratio(1, 4) { online } else { sites };
+        let wait = |rig: &Rig| crate::retries::wait(rig, 0..online as u32);
+        if wait(&self.rig).is_some_and(|wait| wait.to_string().contains("--same-sites")) {
+            self.waited_for_the_same_sites |= online == sites;
+            self.rig.steer(Steering::AllowRetry(self.rig.waiver(&[])));
+        }
+        if let Some(RetryWait::Sites { exposed, failing, .. }) = wait(&self.rig)
+            && failing.is_empty()
+        {
+            let named = Vec::from_iter((0..sites).filter(|&site| exposed.contains(&name(site))));
+            self.waited_for_names |= online == sites;
+            self.rig.steer(Steering::AllowRetry(self.rig.waiver(&named)));
+            let later_eras = self.sums.range(era..).map(|(&era, _)| era);
+            self.waived.extend(later_eras.flat_map(|era| named.iter().map(move |&site| (era, site))));
+        }
+    }
+
+    /// What each site counts for in the sealed sum, and how much of its update it has sent.
+    fn terms(&self) -> Vec<(f64, f64)> {
+        let (rig, format) = (&self.rig, self.rig.format());
+        let round = rig.ledger.round().unwrap();
+        let counted: Vec<Name> = round.progress().accepted;
+        let term = |(site, &declared): (usize, &u32)| {
+            if !counted.contains(&name(site)) {
+                return (0.0, 0.0);
+            }
+            let weight = round.context().unwrap().capped(declared);
+            let sent = format.planned().unwrap().site_update(&rig.encode(site).0, weight).unwrap();
+            (weight.into(), sent.mean[0][0])
+        };
+        self.weights.iter().enumerate().map(term).collect()
+    }
+
+    fn attack(&mut self, era: usize, terms: Vec<(f64, f64)>) {
+        let sums = self.sums.entry(era).or_default();
+        sums.push(terms);
+        // An update that dwarfs the others shows in any sum, which is a known issue. So each is measured by the most that
+        // clipping has left of it.
+        let most_left = |site: usize| sums.iter().map(|sum| sum[site].1).fold(f64::MIN_POSITIVE, f64::max);
+        let measure = |(site, &(weight, left)): (usize, &(f64, f64))| weight * left / most_left(site);
+        let sums = Vec::from_iter(sums.iter().map(|sum| Vec::from_iter(sum.iter().enumerate().map(measure))));
+        for site in (0..self.weights.len()).filter(|&site| !self.waived.contains(&(era, site))) {
+            if is_isolated(&sums, site) && !is_isolated(&sums[..sums.len() - 1], site) && sums.len() > 1 {
+                self.leak.get_or_insert(format!("seed {}, era {era}: site {site} in {sums:?}", self.seed));
+            }
+        }
+    }
+}
+
+/// Whether the sums can be combined into nearly this site's update, at least by one other site that takes its own part off.
+///
+/// The rule lets a term be just under nine times the others together. They may be spread evenly, which gives the limit.
+fn is_isolated(sums: &[Vec<f64>], site: usize) -> bool {
+    let sites = sums.first().map_or(0, Vec::len);
+    let unit = |site: usize| Vec::from_iter((0..sites).map(|at| f64::from(at == site)));
+    (0..sites).filter(|&other| other != site).any(|other| {
+        let mut basis = vec![unit(other)];
+        for sum in sums {
+            let rest = without(&basis, sum);
+            // Less than this is the rounding of the words.
+            if norm(&rest) > 1e-6 * norm(sum) {
+                basis.push(rest.iter().map(|it| it / norm(&rest)).collect());
+            }
+        }
+        let squared_sine = norm(&without(&basis, &unit(site))).powi(2);
+        squared_sine * (1.0 + 81.0 * (sites - 2) as f64) < 0.999
+    })
+}
+
+/// What is left of a vector beside an orthonormal basis.
+fn without(basis: &[Vec<f64>], vector: &[f64]) -> Vec<f64> {
+    basis.iter().fold(vector.to_vec(), |rest, row| {
+        let along: f64 = rest.iter().zip(row).map(|(a, b)| a * b).sum();
+        rest.iter().zip(row).map(|(a, b)| a - along * b).collect()
+    })
+}
+
+fn norm(vector: &[f64]) -> f64 {
+    vector.iter().map(|it| it * it).sum::<f64>().sqrt()
+}

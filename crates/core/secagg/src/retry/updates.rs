@@ -1,0 +1,222 @@
+//! What a new sum of updates shows beside the opened ones, given all that decides each site's term in them.
+//!
+//! A site's term is its weight times its update, or nothing if it was *idle*, which means that it did not move the model.
+//! The nodes know the weights, and how many sites were idle, but not which. So a combination of sums is judged by its worst
+//! case. `journal/one-gate.md` has the reasoning.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::combinations::{Budget, for_each_extreme, for_each_subset};
+use wardround_plan::LOPSIDED_RATIO;
+
+/// How many terms one verdict may work out for combinations of three or more sums. That covers all combinations of six
+/// sums among twelve sites, or of four among 300. Beyond it, the longer ones are left to [`is_safe`](super::is_safe).
+const MOST_TERMS: usize = 400_000;
+
+/// A term that is this small beside its parts is what rounding has left of a zero.
+const ROUNDING: f64 = 1e-11;
+
+/// A sum of updates that was opened on the model.
+#[derive(Clone, Debug, PartialEq)]
+pub enum OpenedUpdates<T> {
+    Known(Updates<T>),
+    /// An older release kept only its sites. Any of them may have had another term, by up to this weight or by any amount.
+    Unknown {
+        sites: BTreeSet<T>,
+        largest_term: Option<u32>,
+    },
+}
+
+/// What the nodes know of a sum of updates.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Updates<T> {
+    /// What each site counted for, under the cap.
+    pub weights: BTreeMap<T, u32>,
+    /// How many of those sites were idle. `None` stands for as many as in the sum that it is compared with.
+    pub idle: Option<u32>,
+    /// A version has been saved on this model since, so that a new sum belongs to a repeated step.
+    pub is_repeated: bool,
+}
+
+/// The sums of updates on one model.
+#[derive(Clone, Debug)]
+pub struct UpdateSums<T> {
+    opened: Vec<OpenedUpdates<T>>,
+    /// The charter lets one site outweigh the rest. Three sites must still have moved.
+    pub(super) allows_dominant_site: bool,
+}
+
+/// Some of the opened sums and, as the last, the new one.
+struct Family {
+    /// Each site's weight in each sum, and whether the site is protected.
+    sites: Vec<(Vec<u32>, bool)>,
+    idle: Vec<u32>,
+    /// Whether a site may have been idle in some of the sums, and have moved in others.
+    may_switch: bool,
+    allows_dominant_site: bool,
+}
+
+impl<T: Ord + Copy> UpdateSums<T> {
+    pub fn new(sums: impl IntoIterator<Item = OpenedUpdates<T>>, allows_dominant_site: bool) -> Self {
+        let mut opened = Vec::new();
+        for sum in sums {
+            if !opened.contains(&sum) {
+                opened.push(sum);
+            }
+        }
+        Self { opened, allows_dominant_site }
+    }
+
+    /// Whether the `next` sum and the opened ones could be combined into little more than one protected site's update.
+    /// With `idle` left open, it says whether that is so whatever the count turns out to be.
+    pub fn expose_a_site(&self, next: &Updates<T>, exempt: &BTreeSet<T>) -> bool {
+        if next.is_zero()
+            || self.known().any(|sum| sum.weights == next.weights && sum.is_steady(next, exempt))
+        {
+            return false;
+        }
+        let is_in_the_way = |sum: &OpenedUpdates<T>| match sum {
+            OpenedUpdates::Known(_) => false,
+            OpenedUpdates::Unknown { sites, largest_term } => {
+                !sites.is_subset(exempt)
+                    && next.weights.keys().any(|site| sites.contains(site))
+                    && !largest_term.is_some_and(|term| self.newcomers_hide(term, next, exempt))
+            }
+        };
+        // Exempt sites must hide nobody. But they do add to the sums, so they must not cancel all but one site either.
+        self.opened.iter().any(is_in_the_way)
+            || self.have_an_exposing_combination(next, exempt, false)
+            || !exempt.is_empty() && self.have_an_exposing_combination(next, exempt, true)
+    }
+
+    /// Whether the site had another weight in some opened sum.
+    pub(super) fn has_changed(&self, site: &T, weight: u32) -> bool {
+        self.known().any(|sum| sum.weights.get(site).is_some_and(|&before| before != weight))
+    }
+
+    /// Whether a term of this size is hidden by the sites that only the `next` sum has, which no combination can cancel.
+    fn newcomers_hide(&self, term: u32, next: &Updates<T>, exempt: &BTreeSet<T>) -> bool {
+        let has = |sum: &OpenedUpdates<T>, site: &T| match sum {
+            OpenedUpdates::Known(sum) => sum.weights.contains_key(site),
+            OpenedUpdates::Unknown { sites, .. } => sites.contains(site),
+        };
+        let is_new = |site: &T| !exempt.contains(site) && !self.opened.iter().any(|sum| has(sum, site));
+        let mut weights = Vec::from_iter(next.weights.iter().filter(|it| is_new(it.0)).map(|it| *it.1));
+        weights.sort_unstable_by(|a, b| b.cmp(a));
+        // The first may be the one that is exposed, and the second takes its own part off.
+        let cover = weights.into_iter().skip(2 + next.idle.unwrap_or(0) as usize).map(f64::from).sum();
+        is_hidden(term.into(), cover, self.allows_dominant_site)
+    }
+
+    fn known(&self) -> impl Iterator<Item = &Updates<T>> {
+        self.opened
+            .iter()
+            .filter_map(|sum| if let OpenedUpdates::Known(sum) = sum { Some(sum) } else { None })
+    }
+
+    fn have_an_exposing_combination(
+        &self,
+        next: &Updates<T>,
+        exempt: &BTreeSet<T>,
+        with_exempt: bool,
+    ) -> bool {
+        let known = Vec::from_iter(self.known());
+        let sums = || known.iter().copied().chain([next]);
+        let sites = BTreeSet::from_iter(sums().flat_map(|sum| sum.weights.keys()));
+        let column = |site: &T| Vec::from_iter(sums().map(|sum| sum.weights.get(site).copied().unwrap_or(0)));
+        let sites = sites.into_iter().map(|site| (column(site), !exempt.contains(site)));
+        let sites = Vec::from_iter(sites.filter(|&(_, is_protected)| is_protected || with_exempt));
+        let is_exposing = |members: &[usize], budget: &Budget| {
+            let picked = || members.iter().copied().chain([known.len()]);
+            let pick = |(weights, is_protected): &(Vec<u32>, bool)| {
+                (Vec::from_iter(picked().map(|sum| weights[sum])), *is_protected)
+            };
+            let idle = members.iter().map(|&sum| known[sum].idle.or(next.idle)).chain([next.idle]);
+            let family = Family {
+                sites: sites.iter().map(pick).collect(),
+                idle: idle.map(Option::unwrap_or_default).collect(),
+                may_switch: members.iter().any(|&sum| !known[sum].is_steady(next, exempt)),
+                allows_dominant_site: self.allows_dominant_site,
+            };
+            let columns = family.sites.iter().map(|(weights, _)| &weights[..]);
+            for_each_extreme(members.len() + 1, columns, budget, &mut |factors| {
+                family.exposes_a_site(factors)
+            })
+        };
+        let (unlimited, budget) = (Budget::new(usize::MAX), Budget::new(MOST_TERMS / sites.len().max(1)));
+        (1..=known.len()).any(|size| {
+            let budget = if size == 1 { &unlimited } else { &budget };
+            for_each_subset(known.len(), size, budget, &mut |members| is_exposing(members, budget))
+        })
+    }
+}
+
+impl<T: Ord> Updates<T> {
+    /// A sum on the newest pass through its step. A site with no weight only scores, and has no term.
+    pub fn new(mut weights: BTreeMap<T, u32>, idle: Option<u32>) -> Self {
+        weights.retain(|_, weight| *weight > 0);
+        Self { weights, idle, is_repeated: false }
+    }
+
+    /// Whether no site moved. Such a sum shows nothing, and cancels nothing.
+    pub fn is_zero(&self) -> bool {
+        self.idle.is_some_and(|idle| idle as usize >= self.weights.len())
+    }
+
+    /// Whether each site is taken to move in the `next` sum exactly if it moved in this one. With idle sites, that is
+    /// assumed only for a retry by the same sites that has as many, just as such a retry's records are taken to be the same.
+    fn is_steady(&self, next: &Self, exempt: &BTreeSet<T>) -> bool {
+        let (then, now) = (self.idle.or(next.idle).unwrap_or(0), next.idle.or(self.idle).unwrap_or(0));
+        let is_protected = |site: &&T| !exempt.contains(site);
+        let has_the_same_sites =
+            || self.weights.keys().filter(is_protected).eq(next.weights.keys().filter(is_protected));
+        then == now && (now == 0 || !self.is_repeated && has_the_same_sites())
+    }
+}
+
+impl Family {
+    /// Whether the sums, multiplied by these factors and added up, could be little more than one protected site's update.
+    fn exposes_a_site(&self, factors: &[f64]) -> bool {
+        let terms = Vec::from_iter(self.sites.iter().map(|(weights, _)| self.term(weights, factors)));
+        let has_a_term_of = |sum: usize| {
+            self.sites.iter().zip(&terms).any(|((weights, _), term)| weights[sum] > 0 && term.if_moving > 0.0)
+        };
+        let idle: u32 = (0..factors.len()).filter(|&sum| has_a_term_of(sum)).map(|sum| self.idle[sum]).sum();
+        // At worst the largest terms are the idle sites', and that of a site which takes its own part off.
+        let lost = idle as usize + 1;
+        let mut largest_first = Vec::from_iter(terms.iter().map(|term| term.if_moving));
+        largest_first.sort_unstable_by(|a, b| b.total_cmp(a));
+        let (largest, rest) = largest_first.split_at((lost + 1).min(terms.len()));
+        let (last_of_largest, rest) = (largest.get(lost).copied().unwrap_or(0.0), rest.iter().sum::<f64>());
+        self.sites.iter().zip(&terms).any(|((_, is_protected), term)| {
+            // A site does not hide itself, so one of the rest gives its place to the last of the largest.
+            let cover = rest + (last_of_largest - term.if_moving).max(0.0);
+            *is_protected && term.at_most > 0.0 && !is_hidden(term.at_most, cover, self.allows_dominant_site)
+        })
+    }
+
+    fn term(&self, weights: &[u32], factors: &[f64]) -> Term {
+        let parts = || weights.iter().zip(factors).map(|(&weight, factor)| f64::from(weight) * factor);
+        let (whole, scale) = (parts().sum::<f64>(), parts().map(f64::abs).sum::<f64>());
+        let size = |term: f64| if term.abs() > ROUNDING * scale { term.abs() } else { 0.0 };
+        let without_parts_of_sign = |sign: f64| {
+            let may_be_missing =
+                |&(part, &idle): &(f64, &u32)| self.may_switch && idle > 0 && part * sign > 0.0;
+            size(whole - parts().zip(&self.idle).filter(may_be_missing).map(|(part, _)| part).sum::<f64>())
+        };
+        Term { if_moving: size(whole), at_most: without_parts_of_sign(1.0).max(without_parts_of_sign(-1.0)) }
+    }
+}
+
+/// How many times a site's update is in a combination.
+struct Term {
+    /// If it moved in every sum that counted it.
+    if_moving: f64,
+    /// If it was idle in just those sums that leave the most of it.
+    at_most: f64,
+}
+
+/// Whether other sites' terms that add up to `cover` hide a term of this size.
+fn is_hidden(term: f64, cover: f64, allows_dominant_site: bool) -> bool {
+    if allows_dominant_site { cover > 0.0 } else { term < f64::from(LOPSIDED_RATIO) * cover }
+}
