@@ -56,3 +56,15 @@ def test_a_roster_from_windows_is_read_or_refused_for_its_encoding(alliance):
     assert len(alliance.run(renew)["memberships"]) == len(SITES)
     (alliance.folder / "roster.json").write_text(roster, "utf-16")
     assert "not saved as UTF-8" in alliance.attempt(renew).stderr
+
+
+def test_a_refusal_for_a_mistyped_study_is_filed_under_no_other(mishaps):
+    mishaps.start_nodes()
+    mishaps.enrol_sites([*SITES, "outsider"])
+    mishaps.start_study(sites=list(SITES))
+    for kit in ("a", "outsider"):
+        assert mishaps.attempt(f"status --study typo --kit {kit}").returncode == 1
+    assert {(line["site"], line.get("study")) for line in mishaps.audit("refused")} == {
+        ("a", None),
+        ("outsider", None),
+    }

@@ -54,9 +54,16 @@ impl Hyperparameters {
     pub fn check_time_box(&self, current_ms: u64, wanted_ms: u64) -> Result<(), ForbiddenChange> {
         match self.amendable.get(TIME_BOX) {
             _ if wanted_ms == current_ms => Ok(()),
-            Some(range) if range.contains(wanted_ms as f64 / 1e3) => Ok(()),
-            Some(&range) => Err(ForbiddenChange::OutOfRange { name: TIME_BOX.into(), range }),
+            Some(_) => self.check_time_box_range(wanted_ms),
             None => Err(ForbiddenChange::NotAmendable { name: TIME_BOX.into() }),
+        }
+    }
+
+    /// Whether the time box is within its signed range, if there is one.
+    pub fn check_time_box_range(&self, wanted_ms: u64) -> Result<(), ForbiddenChange> {
+        match self.amendable.get(TIME_BOX).filter(|range| !range.contains(wanted_ms as f64 / 1e3)) {
+            Some(&range) => Err(ForbiddenChange::OutOfRange { name: TIME_BOX.into(), range }),
+            None => Ok(()),
         }
     }
 

@@ -221,7 +221,7 @@ fn refusals_that_nodes_make_by_themselves_get_consecutive_lines() {
     );
     assert_eq!(
         rig.events[first..],
-        reasons.map(|reason| Event::Refused { round: 1, site: None, reason, count: 3 })
+        reasons.map(|reason| Event::Refused { round: 0, site: None, reason, count: 3 })
     );
 }
 

@@ -154,6 +154,15 @@ fn no_version_has_fewer_sites_than_the_signed_quorum() {
 }
 
 #[test]
+fn no_study_starts_outside_the_signed_range_of_its_time_box() {
+    let (name, range) = ("expected_training_s".to_owned(), wardround_protocol::Range::new(200.0, 300.0));
+    let mut terms = charter();
+    terms.hyperparameters.amendable.insert(name.clone(), range);
+    let flaw = Flaw::InvalidStudy(InvalidStudy::Forbidden(ForbiddenChange::OutOfRange { name, range }));
+    rejected("start", flaw, |story| story.start_under(terms));
+}
+
+#[test]
 fn no_amendment_leaves_the_signed_terms() {
     let fixed = |name: &str| InvalidStudy::Forbidden(ForbiddenChange::NotAmendable { name: name.into() });
     let Event::StudyStarted { settings, by, .. } = Story::new().event("start").clone() else { panic!() };
