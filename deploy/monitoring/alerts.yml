@@ -124,7 +124,7 @@ groups:
 
       - alert: UploadsStayLong
         expr: >
-          max by (study) (wardround_study_upload_bits > 48
+          max by (study) (wardround_study_upload_bits > 48 and wardround_study_has_noise == 0
           and wardround_study_running == 1 and on (instance) wardround_node_leads == 1)
         for: 1h
         labels: {severity: warning}

@@ -6,12 +6,16 @@ import os
 import re
 import subprocess
 
+import numpy as np
 import pytest
 import yaml
 from prometheus_client.openmetrics.parser import text_string_to_metric_families
 
+import wardround
 from agent import ROOT
+from alliance import command, free_port
 from cluster import Cluster, wait_for
+from known_issue import known_issue, promise
 from watched import LOSS, RECORDS, STEP, advance, ask, fetch, watched
 
 MONITORING = ROOT / "deploy/monitoring"
@@ -78,7 +82,7 @@ def test_every_node_counts_and_logs_what_the_audit_log_holds(cluster):
             "updates_counted_total watched": 6,
             "aborts_total watched too_few_uploads": 1,
             "withdrawals_total watched out_of_range": 1,
-            "refusals_total watched forbidden": 1,
+            "refusals_total  forbidden": 1,
             "inquests_total watched": 0,
             "round_stage watched upload": 1,
             "round_needed watched": 3,
@@ -101,6 +105,32 @@ def test_a_site_warns_when_it_uploads_again_for_one_version(cluster):
 
     assert warnings(0) == [("WARN", 0, 2)]
     assert warnings(2) == []
+
+
+@known_issue("studies-show-to-outsiders")
+def test_the_monitoring_port_names_no_study_to_a_caller_without_credentials(cluster):
+    promise("watched" not in probe(cluster, 1, "metrics")[1], "its labels have the study's name")
+
+
+def test_the_room_that_is_still_needed_counts_a_frozen_base_only_once(alliance):
+    port = free_port()
+    alliance.start("node-1", command(f"node --kit node-1 --data data-1 --monitor 127.0.0.1:{port}"))
+    for node in (2, 3):
+        alliance.start_node(node)
+    alliance.write_study(rounds=100, frozen=["base"])
+    tensors = {"base": np.ones(2_000_000, np.float32), "w": np.zeros(64, np.float32)}
+    wardround.save_model(tensors, alliance.folder / "first.safetensors")
+    alliance.run("study sign study.toml --root root --out charter.json")
+    alliance.operate("study start study.toml --charter charter.json")
+    alliance.operate("status --replica 1")
+
+    def bytes_to_come() -> float:
+        return float(
+            re.search(r"\nwardround_node_bytes_to_come (.*)", fetch(f"http://127.0.0.1:{port}/metrics")[1])[1]
+        )
+
+    # Versions share the base in whole chunks of 256 KiB.
+    assert wait_for(bytes_to_come, "the study") < 100 * 2**18
 
 
 def test_the_alerts_and_grafana_ask_only_for_metrics_that_exist(cluster):
@@ -194,6 +224,7 @@ HEALTHY = {
     "study_aborts_in_a_row": 1,
     "study_recently_clipped_versions": 2,
     "study_upload_bits": 32,
+    "study_has_noise": 0,
     "sites_online": 380,
     "sites_left_out": 0,
     "sites_convicted": 0,
@@ -204,6 +235,7 @@ HEALTHY = {
 TROUBLES = [
     (None, {}),
     (None, {"study_running": 0, "study_wait_seconds": 1e6, "sites_online": 0}),
+    (None, {"study_upload_bits": 90, "study_has_noise": 1}),
     ("NoLeader", {"node_leads": 0}),
     ("NodeDown", {"node_ready": 0}),
     ("NodeSick", {"sick_node": 1}),

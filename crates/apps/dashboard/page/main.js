@@ -64,7 +64,7 @@ function drawVerdict({ level, title, doing, concerns = [] }) {
   main.classList.toggle("stale", level === "critical" && !concerns.length);
   fill("title", title);
   fill("doing", ...doing.split("`").map((part, index) => (index % 2 ? html("code", {}, part) : part)));
-  const link = (section) => html("a", { href: `runbook#${section.toLowerCase()}`, target: "_blank" }, `Runbook: ${section}`);
+  const link = (section) => html("a", { href: `runbook#${section.toLowerCase().replaceAll(" ", "-")}`, target: "_blank" }, `Runbook: ${section}`);
   const item = ({ level, text, runbook }) => html("li", { className: `dot ${level}` }, text, html("small", {}, link(runbook)));
   fill("concerns", ...concerns.map(item));
 }

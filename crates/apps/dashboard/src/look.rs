@@ -7,7 +7,7 @@ use serde::Serialize;
 use tokio::time::timeout;
 use wardround_client::{Client, Error, Node};
 use wardround_identity::{Name, Time};
-use wardround_protocol::{Health, Progress, SiteStatus, Status, Timing};
+use wardround_protocol::{Health, NewestFile, Progress, SiteStatus, Status, Timing};
 
 pub struct Look {
     pub taken: Instant,
@@ -20,6 +20,8 @@ pub struct Look {
     pub progress: Option<Progress>,
     pub sites: Vec<SiteStatus>,
     pub nodes: Vec<NodeView>,
+    /// The files that a study needs for its next round, and that no node which answers has.
+    pub lost: Vec<NewestFile>,
     /// For how long no look has found a majority in touch.
     pub out_of_touch_for: Duration,
 }
@@ -44,9 +46,10 @@ impl Look {
         let asking = async { tokio::try_join!(node.health(), node.studies(), details(node, &status)) };
         // Every look waits this long for a frozen node.
         let health_of = async |node: &Node| timeout(timing.election(), node.health()).await.ok()?.ok();
-        let (details, healths) = tokio::join!(
+        let (details, healths, lost) = tokio::join!(
             timeout(timing.silence(), asking),
-            join_all(client.nodes().into_iter().map(health_of))
+            join_all(client.nodes().into_iter().map(health_of)),
+            lost_files(client, node)
         );
         // Even a refusal is only trouble here. If it stands, the next request for the status will meet it.
         let Ok(Ok((health, studies, (progress, sites)))) = details else {
@@ -55,7 +58,7 @@ impl Look {
         let (clock, nodes) = (health.clock, nodes(health, healths.into_iter().flatten().collect()));
         let (taken, out_of_touch_for) = (Instant::now(), Duration::ZERO);
         let mut look =
-            Self { taken, timing, clock, studies, status, progress, sites, nodes, out_of_touch_for };
+            Self { taken, timing, clock, studies, status, progress, sites, nodes, lost, out_of_touch_for };
         if let Some(before) = before {
             look.follow(before);
         }
@@ -67,7 +70,7 @@ impl Look {
         let status = self.studies.iter().find(|status| status.study.as_ref() == Some(study))?.clone();
         let (progress, sites) = details(client.prefer(status.node)?, &status).await.ok()?;
         let (studies, nodes) = (self.studies.clone(), self.nodes.clone());
-        Some(Self { studies, status, progress, sites, nodes, ..*self })
+        Some(Self { studies, status, progress, sites, nodes, lost: self.lost.clone(), ..*self })
     }
 
     pub fn healths(&self) -> impl Iterator<Item = &Health> {
@@ -94,6 +97,19 @@ impl NodeView {
     fn is_away(&self) -> bool {
         !self.answers || self.health.as_ref().is_some_and(|health| !health.in_touch)
     }
+}
+
+/// The other nodes are asked only if this one lacks something.
+async fn lost_files(client: &Client, node: &Node) -> Vec<NewestFile> {
+    let lacks = async |node: &Node| {
+        Some(timeout(client.timing().election(), node.recovery()).await.ok()?.ok()?.lacks)
+    };
+    let mut lost = lacks(node).await.unwrap_or_default();
+    if !lost.is_empty() {
+        let answers = join_all(client.nodes().into_iter().map(lacks)).await;
+        lost.retain(|file| answers.iter().flatten().all(|lacks| lacks.contains(file)));
+    }
+    lost
 }
 
 async fn details(node: &Node, status: &Status) -> Result<(Option<Progress>, Vec<SiteStatus>), Error> {

@@ -15,7 +15,7 @@ use crate::machine::Machine;
 use crate::peers::Peer;
 use crate::peers::gossip::Gossip;
 use crate::presence::Presence;
-use crate::upkeep::space::Gauge;
+use crate::upkeep::space::{Gauge, bytes_of_a_further_version};
 
 /// Reads the state of the node for those who watch it. It changes nothing.
 pub struct Monitor {
@@ -164,7 +164,8 @@ impl Monitor {
 
     fn bytes_to_come(&self) -> u64 {
         let keeps_all = self.log.keeps_versions();
-        let to_come = |study: &Study| study.versions_to_come().saturating_mul(study.newest().bytes);
+        let to_come =
+            |study: &Study| study.versions_to_come().saturating_mul(bytes_of_a_further_version(study));
         let ledger = self.log.ledger();
         let running = ledger.studies().iter().filter(|study| keeps_all && !study.is_finished());
         running.map(to_come).fold(0, u64::saturating_add)

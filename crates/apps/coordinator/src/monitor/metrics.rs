@@ -223,6 +223,11 @@ fn of_study(status: &Status, study: &Study, tallies: &Tallies) -> Gauges {
         ("study_retry_blocked", "1 if the retry rule lets no round start", status.retry_blocked.into()),
         ("study_version", "The newest saved version", status.version as f64),
         ("study_last_version", "The version with which the study ends", status.rounds as f64),
+        (
+            "study_has_noise",
+            "1 if the study has differential privacy",
+            study.charter.body.privacy.is_some().into(),
+        ),
         ("study_quorum", "The fewest sites in a version", status.quorum.into()),
         ("study_time_box_seconds", "The expected training time", time_box_ms as f64 / 1e3),
         ("study_aborts_in_a_row", "Rounds aborted since the newest version", aborts.into()),

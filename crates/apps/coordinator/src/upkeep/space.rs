@@ -258,7 +258,7 @@ impl Gauge {
 }
 
 /// The chunks in a model's fixed part are stored only once.
-fn bytes_of_a_further_version(study: &Study) -> u64 {
+pub fn bytes_of_a_further_version(study: &Study) -> u64 {
     let (bytes, fixed_bytes) = (study.newest().bytes, study.charter.body.tensors.fixed_bytes);
     chunk_transfer::chunking(bytes).map_or(bytes, |chunking| chunking.bytes_beyond(fixed_bytes))
 }

@@ -15,7 +15,7 @@ const MANY_CLIPPED_VERSIONS: u32 = 3;
 
 impl Scene<'_> {
     pub(super) fn concerns(&self) -> Vec<Concern> {
-        let stall = self.no_majority().or_else(|| self.version_spoiled());
+        let stall = self.no_majority().or_else(|| self.version_lost()).or_else(|| self.version_spoiled());
         let stall = stall.or_else(|| self.retry_blocked()).or_else(|| self.too_few_sites());
         let stall = stall.or_else(|| self.overdue());
         let others = [
@@ -38,6 +38,13 @@ impl Scene<'_> {
         let text = "No majority of the replicas is in touch, so nothing can be accepted or saved.";
         let level = if self.look.out_of_touch_for > self.look.timing.outage() { Critical } else { Warning };
         concern(!self.look.status.in_touch, level, "NoLeader", text.into())
+    }
+
+    fn version_lost(&self) -> Option<Concern> {
+        let file = self.look.lost.iter().find(|file| self.look.status.study.as_ref() == Some(&file.study))?;
+        let text =
+            format!("No node that answers has a sound copy of {file}. `wardround status` says what to do.");
+        concern(true, Critical, "The newest version is lost", text)
     }
 
     fn version_spoiled(&self) -> Option<Concern> {

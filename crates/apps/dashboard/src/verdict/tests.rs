@@ -51,6 +51,7 @@ fn healthy() -> Look {
             health: from_value(health).unwrap(),
             away_for: Duration::ZERO,
         }],
+        lost: Vec::new(),
         out_of_touch_for: Duration::ZERO,
     }
 }
@@ -155,4 +156,14 @@ fn a_paused_study_is_not_stalled_for_want_of_sites() {
 #[test]
 fn an_old_look_is_never_called_healthy() {
     assert_eq!(judge(|look| look.taken -= 2 * look.timing.outage()).title, "No answer");
+}
+
+#[test]
+fn a_study_whose_newest_version_no_node_has_is_stalled() {
+    let lost = |study: &str| {
+        let hash = wardround_identity::Digest::of(b"a model");
+        let file = json!({"study": study, "version": 6, "is_optimizer_state": false, "hash": hash});
+        judge(|look| look.lost = vec![from_value(file).unwrap()]).title
+    };
+    assert_eq!([lost("sepsis"), lost("stroke")], ["Stalled", "Healthy"]);
 }
