@@ -179,6 +179,36 @@ def test_dev_keeps_the_rest_of_the_last_runs_results_after_its_model_was_moved_a
         assert Path("trial/test.earlier.history.jsonl").read_bytes() == history
 
 
+def test_dev_deletes_no_earlier_result_that_the_user_has_changed_while_it_ran():
+    prepare()
+    run(command(DEV))
+    prepare(during="open('trial/test.earlier.history.jsonl', 'w').write('mine')")
+    run(command(DEV))
+    prepare()
+    run(command(DEV))
+    assert Path("trial/set-aside-1/test.earlier.history.jsonl").read_text() == "mine"
+
+
+def test_dev_refuses_at_once_to_start_from_a_folder_that_it_would_replace():
+    prepare(model="hub")
+    Path("hub").mkdir()
+    Path("hub/config.json").write_text("{}")
+    Path("first.safetensors").rename("hub/model.safetensors")
+    for _ in range(3):
+        run(command(DEV))
+    assert not Path("trial/set-aside-1").exists()
+    prepare(model="trial/test.pretrained")
+    assert "copy its folder elsewhere" in run(command(DEV), status=1).stderr
+    assert Path("trial/test.pretrained/config.json").exists()
+
+
+def test_dev_fails_if_no_trainer_ever_gave_more_than_the_noise():
+    noise = {"unit": "hospital", "epsilon": 3, "delta": 1e-6, "clip": 0.01}
+    prepare(during="task.weights['typo']")
+    study.write(Path(), SMALLEST_STUDY | {"rounds": 3, "expected_training_s": 2, "privacy": noise})
+    assert "the model is only noise" in run(command(DEV), status=1).stderr
+
+
 def test_dev_starts_no_round_while_a_trainer_is_loading_even_if_the_others_are_a_quorum():
     prepare("if site == 3: time.sleep(5); open('loaded', 'w')", "assert os.path.exists('loaded')", invite=4)
     assert "failed" not in run(command(DEV.replace("--sites 3", "--sites 4"))).stdout

@@ -9,7 +9,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use wardround_identity::Name;
 use wardround_local::Plan;
@@ -21,10 +21,7 @@ use super::own_files::is_wardrounds;
 /// A folder that holds no cluster yet. No other `dev` can claim it until this is dropped.
 pub struct Folder {
     path: PathBuf,
-    record: Record,
     studies: Vec<Name>,
-    /// The names of this run's models and histories.
-    results: Vec<PathBuf>,
     _lock: File,
 }
 
@@ -35,19 +32,23 @@ const RECORD: &str = "made-by-dev.json";
 struct Record {
     /// The places of the last run's kits, nodes' data, sites' states and logs.
     cluster: BTreeSet<PathBuf>,
-    /// The results, and the run's own files in those places when it ended, with the times of their last changes. A
-    /// killed run lists none of its own.
+    /// The results as they were written, and the run's own files in those places when it ended, with the times of their
+    /// last changes. A killed run lists none of the latter.
     files: BTreeMap<PathBuf, SystemTime>,
     /// The places of all runs' models and histories. They stay until a study of the same name replaces them.
     results: BTreeSet<PathBuf>,
     /// The studies whose last run finished. The user may since have moved any of its results away.
     #[serde(default)]
     finished: BTreeSet<Name>,
+    /// The histories that this run has begun to write.
+    #[serde(default)]
+    histories: BTreeSet<PathBuf>,
 }
 
 impl Folder {
-    /// Makes room for a run of these studies. It changes nothing if a file of the user's is in the way.
-    pub fn claim(path: &Path, plan: &Plan, charters: &[&Charter]) -> Result<Self> {
+    /// Makes room for a run of these studies. It changes nothing if a file of the user's is in the way, or one of
+    /// the `originals`, which are the Hugging Face folders that the run reads at its end.
+    pub fn claim(path: &Path, plan: &Plan, charters: &[&Charter], originals: &[PathBuf]) -> Result<Self> {
         let lock = fs::create_dir_all(path).and_then(|()| File::open(path));
         let lock = lock.with_context(|| format!("cannot use the folder {}", path.display()))?;
         if lock.try_lock().is_err() {
@@ -76,29 +77,47 @@ impl Folder {
                 path.join(name).display()
             );
         }
-        last.make_room(path, &results).context("cannot remove the last run's cluster")?;
+        for original in originals.iter().filter_map(|original| original.canonicalize().ok()) {
+            let holds_it =
+                |result: &PathBuf| path.join(result).canonicalize().is_ok_and(|it| original.starts_with(it));
+            ensure!(
+                !results.iter().any(holds_it),
+                "the first model {} is a result that this run would replace; copy its folder elsewhere, and name the copy",
+                original.display()
+            );
+        }
+        last.delete_or_set_aside(path, &Vec::from_iter(last.cluster.iter().cloned()), &results)
+            .context("cannot remove the last run's cluster")?;
         let Record { mut files, results: mut all_results, finished, .. } = last;
         files.retain(|name, _| all_results.iter().any(|result| name.starts_with(result)));
-        all_results.extend(results.iter().cloned());
-        let record = Record { cluster: cluster.into_iter().collect(), files, results: all_results, finished };
+        all_results.extend(results);
+        let record = Record {
+            cluster: cluster.into_iter().collect(),
+            files,
+            results: all_results,
+            finished,
+            histories: BTreeSet::new(),
+        };
         files::write_json(&path.join(RECORD), &record)?;
         let studies = studies.iter().map(|&study| study.clone()).collect();
-        Ok(Self { path: path.into(), record, studies, results, _lock: lock })
+        Ok(Self { path: path.into(), studies, _lock: lock })
     }
 
     /// Records the files that this run leaves, so that the next may delete them. Call it when its processes have ended.
-    ///
-    /// A run without a trainer makes no results, so whatever has come to lie in their places is the user's.
-    pub fn release(mut self, has_trainer: bool) -> Result<()> {
-        self.record.finished = Record::read(&self.path.join(RECORD))?.finished;
-        for place in &self.record.cluster {
-            list_files(&self.path, place, &mut self.record.files)?;
-        }
-        self.record.files.retain(|name, _| is_wardrounds(&self.path, &self.studies, name));
-        for result in self.results.iter().filter(|_| has_trainer) {
-            list_files(&self.path, result, &mut self.record.files)?;
-        }
-        files::write_json(&self.path.join(RECORD), &self.record)
+    pub fn release(self) -> Result<()> {
+        Record::change(&self.path, |record| {
+            let mut left = BTreeMap::new();
+            for place in &record.cluster {
+                list_files(&self.path, place, &mut left)?;
+            }
+            left.retain(|name, _| is_wardrounds(&self.path, &self.studies, name));
+            record.files.append(&mut left);
+            // A history grows until its run ends, however that ends.
+            for history in std::mem::take(&mut record.histories) {
+                list_files(&self.path, &history, &mut record.files)?;
+            }
+            Ok(())
+        })
     }
 }
 
@@ -106,49 +125,48 @@ impl Folder {
 /// for its best version. Those of the last finished run get other names,
 /// so that a run which fails neither loses the old model nor leaves it beside the new history.
 pub fn make_room_for_results(folder: &Path, study: &Name) -> Result<([PathBuf; 3], [PathBuf; 2])> {
-    let mut record = Record::read(&folder.join(RECORD))?;
-    let has_finished = record.finished.remove(study);
-    files::write_json(&folder.join(RECORD), &record)?;
-    let claimed = record.results;
-    let [new, earlier] = ["", EARLIER].map(|kind| {
-        let names = results_of(study, kind).into_iter().chain(best_of(study, kind));
-        Vec::from_iter(names.filter(|name| claimed.contains(name)).map(|name| folder.join(name)))
-    });
-    // A run that failed leaves only its history. Earlier releases did not record whether it had finished.
-    if has_finished
-        || new.iter().any(|result| result.exists() && !result.to_string_lossy().ends_with(HISTORY))
-    {
-        for (from, to) in new.iter().zip(earlier) {
-            // Claiming the folder has set this one aside if it had any file of the user's.
-            if to.exists() {
-                let removed = if to.is_dir() { fs::remove_dir_all(&to) } else { fs::remove_file(&to) };
-                removed.with_context(|| format!("cannot remove {}", to.display()))?;
-            }
-            if from.exists() {
-                fs::rename(from, to).with_context(|| format!("cannot rename {}", from.display()))?;
+    // This is recorded first, so that a run which is killed here does not leave the next one renaming nothing over them.
+    let has_finished = Record::change(folder, |record| Ok(record.finished.remove(study)))?;
+    Record::change(folder, |record| {
+        let [new, earlier] = ["", EARLIER].map(|kind| {
+            let names = results_of(study, kind).into_iter().chain(best_of(study, kind));
+            Vec::from_iter(names.filter(|name| record.results.contains(name)))
+        });
+        let [_, history, _] = results_of(study, "");
+        // A run that failed leaves only its history. Earlier releases did not record whether it had finished.
+        if has_finished || new.iter().any(|result| *result != history && folder.join(result).exists()) {
+            record.delete_or_set_aside(folder, &earlier, &[]).context("cannot remove the earlier results")?;
+            for (from, to) in new.iter().zip(&earlier) {
+                record
+                    .rename(folder, from, to)
+                    .with_context(|| format!("cannot rename {}", from.display()))?;
             }
         }
-    }
+        record.histories.insert(history);
+        Ok(())
+    })?;
     let in_folder = |name| folder.join(name);
     Ok((results_of(study, "").map(in_folder), best_of(study, "").map(in_folder)))
 }
 
-/// Records that this run's results are whole, so that the next run keeps them.
-pub fn note_finished(folder: &Path, study: &Name) -> Result<()> {
-    let mut record = Record::read(&folder.join(RECORD))?;
-    record.finished.insert(study.clone());
-    files::write_json(&folder.join(RECORD), &record)
+/// Records a model or a Hugging Face folder that has just been written for a finished study, so that later runs keep it
+/// as the earlier result, and then delete it. Whatever is added or changed afterwards is the user's.
+pub fn note_result(folder: &Path, study: &Name, result: &Path) -> Result<()> {
+    Record::change(folder, |record| {
+        record.finished.insert(study.clone());
+        Ok(list_files(folder, result.strip_prefix(folder)?, &mut record.files)?)
+    })
 }
 
 const EARLIER: &str = ".earlier";
-const HISTORY: &str = "history.jsonl";
 
 fn best_of(study: &Name, kind: &str) -> [PathBuf; 2] {
     ["safetensors", "pretrained"].map(|extension| format!("{study}{kind}.best.{extension}").into())
 }
 
 fn results_of(study: &Name, kind: &str) -> [PathBuf; 3] {
-    ["safetensors", HISTORY, "pretrained"].map(|extension| format!("{study}{kind}.{extension}").into())
+    ["safetensors", "history.jsonl", "pretrained"]
+        .map(|extension| format!("{study}{kind}.{extension}").into())
 }
 
 /// All that a run makes apart from its results. That includes the state folders of sites that are started by hand.
@@ -171,9 +189,28 @@ impl Record {
         }
     }
 
-    /// Deletes the cluster's recorded files. Whatever else has come to lie in its places, or in those of the coming
+    /// The trials of a run share one task, so nothing comes between the reading and the writing.
+    fn change<T>(folder: &Path, change: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let mut record = Self::read(&folder.join(RECORD))?;
+        let outcome = change(&mut record)?;
+        files::write_json(&folder.join(RECORD), &record)?;
+        Ok(outcome)
+    }
+
+    /// Renames a result, if it is there, with its files' records.
+    fn rename(&mut self, folder: &Path, from: &Path, to: &Path) -> io::Result<()> {
+        self.files.retain(|name, _| !name.starts_with(to));
+        let renamed = |(name, changed): (PathBuf, SystemTime)| match name.strip_prefix(from) {
+            Ok(inside) => (to.iter().chain(inside).collect(), changed),
+            Err(_) => (name, changed),
+        };
+        self.files = std::mem::take(&mut self.files).into_iter().map(renamed).collect();
+        if folder.join(from).exists() { fs::rename(folder.join(from), folder.join(to)) } else { Ok(()) }
+    }
+
+    /// Deletes the recorded files in these `places`. Whatever else has come to lie in them, or in those of the coming
     /// `results`, is moved to a new folder.
-    fn make_room(&self, folder: &Path, results: &[PathBuf]) -> io::Result<()> {
+    fn delete_or_set_aside(&self, folder: &Path, places: &[PathBuf], results: &[PathBuf]) -> io::Result<()> {
         let numbered = (1..).map(|number| folder.join(format!("set-aside-{number}")));
         let aside = { numbered }.find(|path| !path.exists()).expect("the numbers do not end");
         let set_aside = |place: &Path| {
@@ -181,7 +218,7 @@ impl Record {
             fs::create_dir_all(to.parent().unwrap_or(&aside))?;
             fs::rename(folder.join(place), to)
         };
-        for place in &self.cluster {
+        for place in places {
             if !self.delete_recorded(folder, place)? {
                 set_aside(place)?;
             }

@@ -38,6 +38,8 @@ pub enum Report {
     Ready,
     /// The trainer did not start or gave no usable update. The agent goes on.
     Failed(Failure),
+    /// The same in a study with noise, where this round goes on with zeros in place of the update.
+    SentZeros(u64, Failure),
     /// The study's terms do not let the site send the kind of update that its trainer makes. The text has the remedy.
     Unsendable(String),
     /// The agent has exited, with this failure unless the study has ended.
@@ -105,7 +107,7 @@ pub fn confine_only_if_harmless(alliance: &LocalAlliance) -> Result<()> {
     let kits = Vec::from_iter(alliance.sites.iter().map(|site| alliance.kit_dir(site)));
     let Some(first) = kits.first() else { return Ok(()) };
     let rules = TrainerRules { confinement: Demand::IfPossible, ..TrainerRules::default() };
-    if Plan::new(&rules, first, None)?.confinement.method != Some(Method::Namespace) {
+    if Plan::new(&rules, first, None, &[])?.confinement.method != Some(Method::Namespace) {
         for policy in kits.iter().map(|kit| kit.join(Policy::FILE)).filter(|policy| !policy.exists()) {
             fs::write(policy, UNCONFINED)?;
         }
@@ -197,8 +199,14 @@ impl Agent {
         if matches!(fields.get("cause").and_then(Value::as_str), Some("FewValues" | "Unencodable")) {
             return Some(Report::Unsendable(message));
         }
-        if fields.contains_key("cause") {
-            return Some(Report::Failed(Failure { message, output: self.take_traceback() }));
+        if let Some(cause) = fields.get("cause") {
+            let failure = Failure { message, output: self.take_traceback() };
+            return Some(
+                match fields.get("round").and_then(Value::as_u64).filter(|_| cause == "SentZeros") {
+                    Some(round) => Report::SentZeros(round, failure),
+                    None => Report::Failed(failure),
+                },
+            );
         }
         if level == "ERROR" {
             self.last_error = Some(message);

@@ -1,6 +1,6 @@
 //! One study with the user's trainer at every site: starts it, shows its progress, and keeps its last and its best version.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::Write;
 use std::ops::ControlFlow;
@@ -19,7 +19,7 @@ use wardround_protocol::{
     AbortReason, AuditQuery, Coverage, Event, NewStudy, Operation, Status, Steering, Timing,
 };
 
-use super::folder::{make_room_for_results, note_finished};
+use super::folder::{make_room_for_results, note_result};
 use super::sites::{Failure, Report, Sites};
 use crate::commands::metrics::Row;
 use crate::commands::model::download;
@@ -49,6 +49,10 @@ pub struct Trial {
     /// A site that could not send its kind of update since the last saved version, and why.
     unsendable: Option<(usize, String)>,
     aborts: u32,
+    /// How many sites have sent zeros with their noise, by round.
+    sent_zeros: BTreeMap<u64, usize>,
+    /// How many versions there are, while each of them has only noise.
+    versions_of_noise: Option<u32>,
 }
 
 /// A real study would go on trying. A trial gives up after this many aborted rounds in a row, if a trainer is failing.
@@ -83,6 +87,8 @@ impl Trial {
             has_trainer_failed: false,
             unsendable: None,
             aborts: 0,
+            sent_zeros: BTreeMap::new(),
+            versions_of_noise: Some(0),
         }
     }
 
@@ -107,15 +113,15 @@ impl Trial {
             make_room_for_results(folder, &self.study)?;
         let file = File::create(&history).with_context(|| format!("cannot write {}", history.display()))?;
         let last = self.follow(file).await?;
+        self.require_training(1)?;
         let mut text = format!(
             "{}: finished. Version {last} is {}",
             self.study,
-            self.keep(last, &model, &pretrained).await?
+            self.keep(last, folder, &model, &pretrained).await?
         );
-        note_finished(folder, &self.study)?;
         let Status { coverage, weight_cap, best, .. } = self.final_status().await?;
         if let Some(best) = &best {
-            let places = self.keep(best.version, &best_model, &best_pretrained).await?;
+            let places = self.keep(best.version, folder, &best_model, &best_pretrained).await?;
             text += &format!("\nThe best is {best}. It is {places}");
         } else if self.has_best_rule {
             text += "\nNo version is the best, because no round had the figure that [best] names from all its sites.";
@@ -144,6 +150,9 @@ impl Trial {
             "weight_cap": weight_cap,
             "never_counted": coverage.map(|coverage| coverage.never_counted).unwrap_or_default(),
         });
+        if !self.failed.is_empty() {
+            result["failed_sites"] = json!(self.failed);
+        }
         if self.original.is_some() {
             result["pretrained"] = json!(pretrained);
         }
@@ -155,11 +164,13 @@ impl Trial {
     }
 
     /// Writes a version to its file and any Hugging Face folder, and says where it is.
-    async fn keep(&self, number: u64, model: &Path, pretrained: &Path) -> Result<String> {
+    async fn keep(&self, number: u64, folder: &Path, model: &Path, pretrained: &Path) -> Result<String> {
         let version = self.client.version(Some(number)).await?;
         download(&self.client, version, model, |_| {}).await?;
+        note_result(folder, &self.study, model)?;
         let Some(original) = &self.original else { return Ok(format!("in {}", model.display())) };
         original.download(&self.client, version, pretrained, |_| {}).await?;
+        note_result(folder, &self.study, pretrained)?;
         Ok(format!("in {}, and for from_pretrained in {}", model.display(), pretrained.display()))
     }
 
@@ -202,6 +213,12 @@ impl Trial {
                                  would have made negative",
                                 self.study
                             );
+                        }
+                        if let Event::Saved { round, sites, .. } = &event {
+                            let has_only_noise = self.sent_zeros.remove(round).unwrap_or(0) >= sites.len();
+                            self.versions_of_noise =
+                                self.versions_of_noise.filter(|_| has_only_noise).map(|it| it + 1);
+                            self.require_training(MOST_ABORTS)?;
                         }
                         (self.aborts, self.has_trainer_failed, self.unsendable) = (0, false, None);
                     }
@@ -307,6 +324,10 @@ impl Trial {
                 self.ready.insert(site);
             }
             Report::Failed(failure) => self.show(site, failure),
+            Report::SentZeros(round, failure) => {
+                *self.sent_zeros.entry(round).or_default() += 1;
+                self.show(site, failure);
+            }
             Report::Unsendable(message) => {
                 self.unsendable = Some((site, message.clone()));
                 self.show(site, Failure { message, output: String::new() });
@@ -346,6 +367,19 @@ impl Trial {
             self.advice()
         );
         Ok(())
+    }
+
+    /// With noise, a trainer that fails aborts no round. This gives up once so many versions have had nothing else.
+    fn require_training(&self, most_versions: u32) -> Result<()> {
+        match self.versions_of_noise.filter(|&versions| versions >= most_versions) {
+            Some(versions) => {
+                bail!(
+                    "every trainer failed in each of the first {versions} round(s), so the model is only noise; {}",
+                    self.advice()
+                )
+            }
+            None => Ok(()),
+        }
     }
 
     fn advice(&self) -> String {
