@@ -1,6 +1,6 @@
 # A damaged line break brought back a budget's higher limit
 
-**Who found it.** An independent test of privacy, as a lead from reading.
+**Who found it.** An independent test of privacy, as a lead from reading. A test of the clients then showed it on real agents (G4).
 
 **How it showed.** One flipped bit in the last byte of `budget-NAME.jsonl` dropped the last line in silence. If that line had lowered the limit, the earlier limit held again.
 

@@ -6,7 +6,7 @@
 
 **The cause.** The loop over the runs never looked at an ended run again.
 
-**The fix.** Whenever it chooses a run, and before it exits, the loop compares each ended run with the cluster's list. If a majority says that one is unfinished, unknown or at another version, that run's agent starts again and checks its receipts. The same lets a run go on that an amendment has extended. `enrol accept-restore` now finds the stopped run in the folder of a series.
+**The fix.** Whenever it chooses a run, and before it exits, the loop compares each ended run with the cluster's list. If a majority says that one is unknown, has gone back, or has skipped round numbers as a restore does, that run's agent starts again and checks its receipts. `enrol accept-restore` now finds the stopped run in the folder of a series, and `report` no longer calls a folder gone between that command and the next start.
 
 **The tests.** `test_the_agents_of_a_series_notice_that_a_restore_has_taken_back_a_finished_run`, in `make pytest/consent`.
 

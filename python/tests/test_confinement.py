@@ -119,3 +119,16 @@ def test_a_trials_trainers_can_write_in_the_folder_above_their_kits(alliance, un
     )
     assert alliance.start("dev", words).wait(TIMEOUT_S) == 0, alliance.log("dev")
     assert len(list(alliance.folder.glob("checkpoint-*"))) == 3
+
+
+@pytest.mark.skipif(not HAS_LANDLOCK, reason="this kernel has no Landlock")
+def test_ssh_as_a_launcher_is_confined_without_namespaces(alliance):
+    """In a user namespace, root's files seem to be nobody's, and the real `ssh` refuses to include them."""
+    alliance.admit("a")
+    ssh, seen = alliance.folder / "ssh", alliance.folder / "work"
+    ssh.write_text("#!/bin/sh\nreadlink /proc/self/ns/mnt > work/namespace; cat a/identity.key > work/key\n")
+    ssh.chmod(0o755)
+    seen.mkdir()
+    alliance.attempt("doctor --kit a --timeout 1s -- ./ssh")
+    assert (seen / "namespace").read_text().strip() == os.readlink("/proc/self/ns/mnt")
+    assert not (seen / "key").read_text()

@@ -97,6 +97,14 @@ def test_a_budget_is_judged_against_all_the_runs_of_a_series(alliance):
     assert "leaves room for only" in alliance.attempt("approve sweep.json --kit a", check=True).stdout
 
 
+def test_the_uploads_made_in_one_run_are_charged_to_no_other(alliance):
+    alliance.admit("a")
+    sign(alliance, "sweep", runs=2, privacy={"unit": "hospital", "epsilon": 3, "delta": 1e-6, "clip": 0.01})
+    assert "one for each run" in complaint(alliance, "approve sweep.json --kit a --uploads-made 2")
+    alliance.run("approve sweep.json --kit a --uploads-made 2,0")
+    assert [run["uploads"] for run in alliance.run("budget --kit a")[0]["studies"]] == [2, 0]
+
+
 def test_the_agents_of_a_series_notice_that_a_restore_has_taken_back_a_finished_run(mishaps):
     mishaps.start_nodes()
     mishaps.enrol_sites(SITES)
@@ -108,6 +116,7 @@ def test_the_agents_of_a_series_notice_that_a_restore_has_taken_back_a_finished_
     mishaps.restore()
     assert [mishaps.processes[site].wait(TIMEOUT_S) for site in SITES] == [1, 1, 1]
     assert "a.state/test-1" in mishaps.run("enrol accept-restore --state a.state")["evidence"]
+    assert mishaps.run("report --kit a --offline")["studies"]["test-1"]["bytes_sent"]["masked_updates"] > 0
 
 
 def test_an_admission_of_another_alliance_or_member_leaves_a_kit_as_it_is(alliance):

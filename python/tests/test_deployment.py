@@ -2,7 +2,9 @@
 
 import contextlib
 import fcntl
+import json
 import os
+import re
 import subprocess
 import sys
 
@@ -91,12 +93,12 @@ def test_the_service_lets_a_trainer_list_the_network_interfaces():
     assert "AF_NETLINK" in families.split()
 
 
-def sign_series(mishaps: Mishaps, runs: int) -> None:
+def sign_series(mishaps: Mishaps, runs: int, **changes) -> None:
     mishaps.start_nodes()
     mishaps.enrol_sites(SITES)
     for run in range(1, runs + 1):
         wardround.save_model({"w": np.full(4, run, np.float32)}, mishaps.folder / f"first-{run}.safetensors")
-    study.write(mishaps.folder, SMALLEST_STUDY | {"runs": runs, "model": "first-{run}.safetensors"})
+    study.write(mishaps.folder, SMALLEST_STUDY | {"runs": runs, "model": "first-{run}.safetensors"} | changes)
     mishaps.run("study sign study.toml --root root --out charter.json")
 
 
@@ -118,6 +120,46 @@ def test_agents_for_a_series_work_for_the_run_that_was_started(mishaps):
         start_run(mishaps, run)
         wait_for_end(mishaps, run)
     assert [mishaps.processes[site].wait(TIMEOUT_S) for site in SITES] == [0, 0, 0]
+
+
+def test_the_agent_for_a_series_leaves_a_run_to_the_agent_that_it_has(mishaps):
+    sign_series(mishaps, 3)
+    mishaps.run("approve charter.json --kit a")
+    agent = f"site --kit a --state {{}} --study {{}} -- {sys.executable} train.py"
+    mishaps.start("own", command(agent.format("own.state", "test-1")), SITE="a")
+    wait_for(lambda: "the trainer is ready" in mishaps.log("own"), "the run's own agent")
+    mishaps.start("series", command(agent.format("series.state", "test")), SITE="a")
+    wait_for(lambda: "the trainer is ready" in mishaps.log("series"), "the series' agent")
+    assert "study=test-2" in mishaps.log("series") and "study=test-1" not in mishaps.log("series")
+    assert "another agent of this kit" in mishaps.attempt(agent.format("third.state", "test-1")).stderr
+
+
+def test_a_rebooted_agent_returns_to_the_run_under_way_and_an_extended_run_comes_after_it(mishaps):
+    sign_series(mishaps, 2, max_rounds=3)
+    start_run(mishaps, 1)
+    mishaps.start_agents(*SITES, options="--study test")
+    wait_for(lambda: all("study=test-2" in mishaps.log(site) for site in SITES), "the end of run 1")
+    mishaps.write("hold-c")
+    start_run(mishaps, 2)
+    wait_for(lambda: len(mishaps.given("c")) > 2, "a round of run 2")
+    path = mishaps.folder / "study.toml"
+    path.write_text(re.sub(r'(?m)^("?rounds"? = )2', r"\g<1>3", path.read_text()))
+    mishaps.operate("study amend study.toml --run 1")
+    mishaps.end("a")
+    (mishaps.folder / "a.log").unlink()
+    mishaps.start_agents("a", options="--study test")
+    assert wait_for(lambda: re.search(r"study=(test-\d)", mishaps.log("a")), "its trainer")[1] == "test-2"
+    (mishaps.folder / "hold-c").unlink()
+    wait_for(lambda: mishaps.operate("status --study test-1")["version"] == 3, "the rest of run 1")
+
+
+def test_a_torn_line_in_the_list_of_state_folders_swallows_no_later_one(mishaps):
+    sign_series(mishaps, 1)
+    mishaps.write("a/state-folders.jsonl", '{"study":"old","fol')
+    mishaps.start_agents("a")
+    wait_for(lambda: "the trainer is ready" in mishaps.log("a"), "the agent")
+    last = (mishaps.folder / "a/state-folders.jsonl").read_text().splitlines()[-1]
+    assert json.loads(last)["study"] == "test-1"
 
 
 def test_agents_for_a_series_agree_on_a_run_although_they_have_seen_different_runs_start(mishaps):

@@ -1,7 +1,9 @@
 """Trainers that reach the real agent through pipes, as under `srun` or in a container."""
 
+import base64
 import json
 import os
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -13,6 +15,7 @@ import wardround
 from agent import ROOT
 from alliance import command
 from cluster import TIMEOUT_S, wait_for
+from known_issue import known_issue, promise
 from launched import LOOP, PIPED, dev
 from old_kernel import without
 
@@ -125,3 +128,15 @@ def test_an_infinite_loss_costs_the_example_in_r_only_that_figure():
     subprocess.run(command("dev -- Rscript train.R {site}"), check=True, timeout=TIMEOUT_S)
     last = json.loads(Path("trial/example.history.jsonl").read_text().splitlines()[-1])
     assert last.get("loss") is None and last["auroc"] > 0.85
+
+
+@known_issue("launchers-carry-updates")
+def test_a_launcher_that_keeps_the_scripts_output_keeps_no_update():
+    Path("train.py").write_text(LOOP)
+    logging = ["bash", "-c", 'set -o pipefail; exec < <(cat); "$@" | tee -a launcher.log', "-"]
+    status, output = dev(*logging, sys.executable, "train.py", rounds=1, clip_norm="none")
+    assert status == 0, output
+    pieces = re.findall(rb"<wardround-link \S+ (\S+)>", Path("launcher.log").read_bytes())
+    sent = b"".join(map(base64.b64decode, pieces[:50]))
+    is_in_the_clear = any(kind(0.25).tobytes() * 8 in sent for kind in (np.float32, np.float64))
+    promise(not is_in_the_clear, "the launcher's log has the site's unmasked update")

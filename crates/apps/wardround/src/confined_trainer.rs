@@ -62,7 +62,7 @@ pub async fn claim(kit: &Path, state: &StateFolder) -> Result<()> {
 impl Recipe<'_> {
     /// Fails if the trainer could not be started. A folder that has been listed stays hidden for good, so ask this first.
     pub fn check(&self) -> Result<()> {
-        Plan::new(&self.rules, self.kit, Some(self.state))?.command(self.command).map(drop)
+        Plan::new(&self.rules, self.kit, Some(self.state), self.command)?.command(self.command).map(drop)
     }
 
     /// Also returns the work that keeps the confinement up to date. That ends only if it fails, and the agent must then stop.
@@ -75,7 +75,7 @@ impl Recipe<'_> {
     fn spawn(&self) -> Result<(ChildTrainer, Cover)> {
         let seen = Seen::now(self.kit)?;
         let lines = state_folders::in_kit(self.kit)?.len();
-        let plan = Plan::new(&self.rules, self.kit, Some(self.state))?;
+        let plan = Plan::new(&self.rules, self.kit, Some(self.state), self.command)?;
         match plan.confinement.method {
             Some(_) => info!("{plan}"),
             None => warn!("{plan}"),

@@ -27,7 +27,7 @@ pub struct Plan {
 
 impl Plan {
     /// Hides the kit, this state folder, those of the kit's other agents, and whatever else the policy names.
-    pub fn new(rules: &TrainerRules, kit: &Path, state: Option<&Path>) -> Result<Self> {
+    pub fn new(rules: &TrainerRules, kit: &Path, state: Option<&Path>, trainer: &[OsString]) -> Result<Self> {
         let confinement = Confinement {
             denies_network: !rules.network,
             denies_local_services: !rules.network && !rules.local_services,
@@ -46,7 +46,14 @@ impl Plan {
         let hidden = folders_to_hide(kit, &named)?;
         let mut hiding = vec!["--kit".into(), real_path(kit)?.into()];
         hiding.extend(named.into_iter().flat_map(|folder| ["--hide".into(), folder.into()]));
-        for (method, name) in [(Method::Namespace, "namespaces"), (Method::Landlock, "Landlock")] {
+        let mut methods = [(Method::Namespace, "namespaces"), (Method::Landlock, "Landlock")];
+        if trainer.first().is_some_and(|program| Path::new(program).ends_with("ssh")) {
+            plan.obstacles.push(
+                "in a namespace root's files seem to be nobody's, so ssh refuses its configuration".into(),
+            );
+            methods.reverse();
+        }
+        for (method, name) in methods {
             let confinement =
                 Confinement { method: Some(method), hidden: hidden.clone(), ..plan.confinement };
             match obstacle_to(&confinement, &hiding) {

@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Name, open_in_kit};
+use wardround_identity::{Approval, Name, open_in_kit};
 use wardround_site::is_state_folder;
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -80,7 +80,10 @@ pub fn add(kit: &Path, new: &StateFolder) -> io::Result<()> {
         return Ok(());
     }
     let mut file = open_in_kit(&kit.join(FILE), File::options().append(true))?;
-    file.write_all((serde_json::to_string(new)? + "\n").as_bytes())?;
+    // A power cut may have torn the last line, which would swallow this one.
+    let is_torn = fs::read(kit.join(FILE))?.last().is_some_and(|&byte| byte != b'\n');
+    let line = format!("{}{}\n", if is_torn { "\n" } else { "" }, serde_json::to_string(new)?);
+    file.write_all(line.as_bytes())?;
     file.sync_all()?;
     File::open(kit)?.sync_all()
 }
@@ -109,6 +112,31 @@ pub fn has_unaware_trainer(kit: &Path, state: &StateFolder) -> io::Result<bool> 
         return Ok(false);
     };
     Ok(lock_range(&file, libc::F_OFD_GETLK, libc::F_WRLCK, line as u64, 1)? != libc::F_UNLCK)
+}
+
+/// Two agents of one hospital in one study would take each other's place in every round.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "another agent of this kit is working for {0}; stop that one first, or give this one another --study"
+)]
+pub struct HasAnAgent(Name);
+
+/// Keeps every other agent of the kit from working for this charter, until the result is dropped.
+///
+/// Each takes a read lock on a byte of the kit's folder that the charter picks, which a read-only kit allows too. On a
+/// file system without such locks nothing is checked.
+pub fn become_the_agent_for(approval: &Approval) -> Result<Option<File>, HasAnAgent> {
+    let byte =
+        u64::from_le_bytes(*approval.charter.as_bytes().first_chunk().expect("a digest is longer")) >> 2;
+    let lock = || {
+        let kit = File::open(approval.kit())?;
+        lock_range(&kit, libc::F_OFD_SETLK, libc::F_RDLCK, byte, 1)?;
+        io::Result::Ok((lock_range(&kit, libc::F_OFD_GETLK, libc::F_WRLCK, byte, 1)? != libc::F_UNLCK, kit))
+    };
+    match lock() {
+        Ok((true, _)) => Err(HasAnAgent(approval.study.clone())),
+        locked => Ok(locked.ok().map(|(_, kit)| kit)),
+    }
 }
 
 /// The length of a lock that reaches to the file's end, however far the file grows.

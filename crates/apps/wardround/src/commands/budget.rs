@@ -39,9 +39,10 @@ pub struct ChargeArgs {
     /// For a study with differential privacy: the budget to charge it to [default: records]
     #[arg(long, value_name = "NAME")]
     data_set: Option<Name>,
-    /// After a budget's record was lost: how many uploads this hospital has already made in the study
-    #[arg(long, value_name = "N")]
-    uploads_made: Option<u64>,
+    /// After a budget's record was lost: how many uploads this hospital has already made in the study. For a series, give
+    /// a number for each run, as in 12,3,0
+    #[arg(long, value_name = "N", value_delimiter = ',')]
+    uploads_made: Vec<u64>,
 }
 
 /// One data set's budget, as it is shown.
@@ -104,10 +105,15 @@ impl ChargeArgs {
             return Ok(if has_budget { warning.into() } else { String::new() });
         };
         let had_budget = !reports(&Budget::all(kit)?)?.is_empty();
-        let mut account = self.charge_run(kit, runs[0], terms)?;
-        for run in &runs[1..] {
-            account = self.charge_run(kit, run, terms)?;
-        }
+        ensure!(
+            [0, runs.len()].contains(&self.uploads_made.len()),
+            "--uploads-made needs {} number(s) for this charter: one for each run, with commas between them, and 0 for a \
+             run that has not begun",
+            runs.len()
+        );
+        let charge =
+            |index: usize| self.charge_run(kit, runs[index], terms, self.uploads_made.get(index).copied());
+        let account = (1..runs.len()).try_fold(charge(0)?, |_, index| charge(index))?;
         let made = |run: &&Charter| account.study(run.digest()).map_or(0, |study| study.uploads);
         let wanted: u64 = runs.iter().map(|run| u64::from(terms.uploads).saturating_sub(made(run))).sum();
         let mut text = format!("\n\n{}", describe(&account));
@@ -129,11 +135,17 @@ impl ChargeArgs {
         Ok(text)
     }
 
-    fn charge_run(&self, kit: &Path, charter: &Charter, terms: Privacy) -> Result<Account> {
+    fn charge_run(
+        &self,
+        kit: &Path,
+        charter: &Charter,
+        terms: Privacy,
+        made: Option<u64>,
+    ) -> Result<Account> {
         let (digest, known) = (charter.digest(), Budget::charged_for(kit, charter.digest())?);
         let approval = Approvals::in_kit(kit).get(&charter.name).ok().flatten();
         let was_approved = approval.is_some_and(|approval| approval.charter == digest);
-        ensure!(known.is_some() || !was_approved || self.uploads_made.is_some(), BudgetError::Unknown);
+        ensure!(known.is_some() || !was_approved || made.is_some(), BudgetError::Unknown);
         let budget = match (known, &self.data_set) {
             (Some(known), Some(wanted)) if known.data_set != *wanted => {
                 return Err(BudgetError::OtherDataSet(known.data_set).into());
@@ -151,7 +163,7 @@ impl ChargeArgs {
             "this hospital has set no limit for the data set {name}, only for {others}. Name the study's records with \
              --data-set. If they share no patient with those, first run `wardround budget --data-set {name} --epsilon E`"
         );
-        Ok(budget.add_study(&charter.name, digest, terms, self.uploads_made.unwrap_or(0))?)
+        Ok(budget.add_study(&charter.name, digest, terms, made.unwrap_or(0))?)
     }
 }
 

@@ -5,6 +5,7 @@ use std::io::{self, BufWriter, IsTerminal, Write};
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
 use serde::Deserialize;
+use serde_json::Value;
 use wardround_identity::Name;
 use wardround_program::output;
 
@@ -59,10 +60,6 @@ struct Filter {
 #[derive(Deserialize)]
 struct Fields {
     kind: Option<String>,
-    site: Option<Name>,
-    /// A list of names in most kinds, and a count in some.
-    #[serde(default)]
-    sites: serde_json::Value,
     round: Option<u64>,
     reason: Option<String>,
 }
@@ -72,20 +69,48 @@ impl Filter {
         if *self == Self::default() {
             return Ok(true);
         }
-        let line: Fields =
-            serde_json::from_slice(line).context("the node sent a damaged line; try another --replica")?;
-        let listed =
-            |site: &Name| line.sites.as_array().into_iter().flatten().any(|name| name == site.as_str());
-        Ok(self.site.as_ref().is_none_or(|site| line.site == self.site || listed(site))
+        let damaged = "the node sent a damaged line; try another --replica";
+        let whole: Value = serde_json::from_slice(line).context(damaged)?;
+        let line = Fields::deserialize(&whole).context(damaged)?;
+        Ok(self.site.as_ref().is_none_or(|site| names(&whole, site.as_str()))
             && (self.round.is_none() || self.round == line.round)
             && (self.reason.is_none() || self.reason == line.reason)
             && (self.kind.is_none() || self.kind == line.kind))
     }
 }
 
+/// Whether a line names the site at any depth, as a waiver, a charter or a table of weights may.
+fn names(value: &Value, site: &str) -> bool {
+    let is_about_sites = |key: &str| key.ends_with("site") || key.ends_with("sites") || key == "weights";
+    let lists = |value: &Value| {
+        value == site
+            || value.get(site).is_some()
+            || value.as_array().is_some_and(|all| all.iter().any(|it| it == site))
+    };
+    match value {
+        Value::Object(fields) => {
+            fields.iter().any(|(key, value)| (is_about_sites(key) && lists(value)) || names(value, site))
+        }
+        Value::Array(items) => items.iter().any(|item| names(item, site)),
+        _ => false,
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_site_is_found_in_a_waiver_a_charter_and_a_table_of_weights() {
+        let lines = [
+            r#"{"kind":"retry_allowed","waiver":{"body":{"sites":["a"]}}}"#,
+            r#"{"kind":"study_started","charter":{"body":{"members":{"sites":["a","b"]}}}}"#,
+            r#"{"kind":"cap_lowered","weights":{"a":7}}"#,
+            r#"{"kind":"paused","study":"a","by":"a"}"#,
+        ];
+        let filter = Filter { site: "a".parse().ok(), ..Filter::default() };
+        assert_eq!(lines.map(|line| filter.keeps(line.as_bytes()).unwrap()), [true, true, true, false]);
+    }
 
     #[test]
     fn filters_combine_and_find_a_site_in_lists() {

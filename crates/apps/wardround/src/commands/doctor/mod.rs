@@ -67,7 +67,7 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
                 if status.is_some() { client.studies().await.unwrap_or_default() } else { Vec::new() };
             report(approval::check(&args, kit, &studies).await);
             report(budget::check(&args.kit));
-            let (found, plan) = policy::check(&args.kit, args.state.as_deref());
+            let (found, plan) = policy::check(&args.kit, args.state.as_deref(), &args.trainer);
             report(found);
             trainer = plan
                 .filter(|_| !args.trainer.is_empty())

@@ -1,5 +1,6 @@
 //! Whether the hospital's policy can be read, and how well this system can confine the trainer.
 
+use std::ffi::OsString;
 use std::path::Path;
 
 use wardround_site::policy::Policy;
@@ -9,13 +10,13 @@ use super::Finding;
 use crate::confinement::Plan;
 
 /// Checks the hospital's policy. It also returns how the agent would confine its trainer, unless it would not start.
-pub fn check(kit: &Path, state: Option<&Path>) -> (Vec<Finding>, Option<Plan>) {
+pub fn check(kit: &Path, state: Option<&Path>, trainer: &[OsString]) -> (Vec<Finding>, Option<Plan>) {
     let will_not_start = "The agent will not start until then.";
     let policy = match Policy::in_kit(kit) {
         Ok(policy) => policy,
         Err(error) => return (vec![Finding::problem("policy_unreadable", error, will_not_start)], None),
     };
-    let plan = Plan::new(&policy.trainer, kit, state);
+    let plan = Plan::new(&policy.trainer, kit, state, trainer);
     let confinement = match &plan {
         Err(error) => Finding::problem("confine_impossible", format!("{error:#}"), will_not_start),
         Ok(plan) => judge(plan),

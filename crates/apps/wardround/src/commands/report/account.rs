@@ -75,7 +75,8 @@ pub enum Outcome {
 impl Study {
     /// Adds what a state folder holds. Its genuine receipts go into `evidence`.
     pub fn read(&mut self, folder: &Path, kit: &Kit, evidence: &mut Evidence) -> io::Result<()> {
-        if !is_state_folder(folder) {
+        // Accepting a restore removes the file that marks a state folder, until the agent starts again.
+        if !is_state_folder(folder) && receipts_before_restores(folder).unwrap_or_default().is_empty() {
             self.missing_state_folders.push(folder.into());
             return Ok(());
         }

@@ -1,5 +1,6 @@
 //! `wardround site`: runs a hospital's agent, with its trainer.
 
+mod ended_runs;
 mod monitor;
 mod series;
 
@@ -22,7 +23,7 @@ use wardround_site::{Agent, Stopped, check_state_owner};
 use crate::assignment::{Assignment, folder_of_run};
 use crate::confined_trainer::{self, Recipe};
 use crate::spent_by_the_log::charge_forgotten_uploads;
-use crate::state_folders::StateFolder;
+use crate::state_folders::{self, StateFolder};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -73,8 +74,10 @@ pub async fn run(Args { kit: kit_dir, state, study, longest_poll, monitor, train
     let work_for = async |study: &Name, series: Option<&Name>, folder: &Path| -> Result<()> {
         let policy = Policy::in_kit(&kit_dir)?;
         // This comes before the kit lists the folder, or `report` would give its receipts to this study.
-        check_state_owner(folder, &kit, approvals.choose(Some(study))?.charter)?;
+        let approval = approvals.choose(Some(study))?;
+        check_state_owner(folder, &kit, approval.charter)?;
         Disk::open(folder)?;
+        let _only_agent = state_folders::become_the_agent_for(&approval)?;
         // The agent follows no symbolic link from here on, since the trainer could point it elsewhere.
         let (kit_dir, folder) = (kit_dir.canonicalize()?, folder.canonicalize()?);
         let state = state.canonicalize()?;
@@ -117,7 +120,7 @@ pub async fn run(Args { kit: kit_dir, state, study, longest_poll, monitor, train
         Assignment::Series(name) => {
             let work_for_run =
                 async |run: &Name| work_for(run, Some(&name), &folder_of_run(&state, run)).await;
-            series::work_through(&kit_dir, &name, work_for_run).await
+            series::work_through(&kit_dir, &state, &name, work_for_run).await
         }
     }
 }

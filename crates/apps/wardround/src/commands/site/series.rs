@@ -1,9 +1,9 @@
 //! Chooses the run of a series that an agent works for.
 //!
 //! Every agent takes the runs in the order in which the operator started them. With any other rule, two runs that start
-//! close together could split the hospitals, and leave neither with a quorum.
+//! close together could split the hospitals, and leave neither with a quorum. A run that is extended after its end comes
+//! after the others that have started, since the agents have gone on to those.
 
-use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
@@ -15,16 +15,21 @@ use wardround_identity::{Approvals, Kit, Name};
 use wardround_protocol::Status;
 use wardround_site::Stopped;
 
+use super::ended_runs::EndedRuns;
+use crate::state_folders::HasAnAgent;
+
 /// How often an agent asks whether a run has been started.
 const ASK_EVERY: Duration = Duration::from_secs(5);
 
 /// Calls `work_for` with each approved run of the series, until all have ended.
 pub async fn work_through(
     kit: &Path,
+    state: &Path,
     series: &Name,
     work_for: impl AsyncFn(&Name) -> Result<()>,
 ) -> Result<()> {
-    let mut runs = Runs { kit, series, ended: BTreeMap::new(), left: Vec::new(), client: client(kit)? };
+    let ended = EndedRuns::in_folder(state);
+    let mut runs = Runs { kit, series, ended, left: Vec::new(), client: client(kit)? };
     let mut next = runs.next().await?;
     while let Some(Next { run, is_started }) = next {
         // Until a run is started, the agent waits as it would for any study. That keeps its certificate fresh.
@@ -36,23 +41,24 @@ pub async fn work_through(
                 continue;
             }
         };
-        match outcome {
-            Ok(()) => _ = runs.ended.insert(run, None),
-            Err(error)
-                if matches!(
-                    error.downcast_ref(),
-                    Some(Stopped::ApprovalWithdrawn(_) | Stopped::NotInSeries(_))
-                ) =>
-            {
-                runs.left.push(run);
-                if runs.remaining()?.is_empty() {
-                    return Err(error);
-                }
-                warn!("{error}; going on to the other runs");
-            }
-            Err(error) => return Err(error),
+        let Err(error) = outcome else {
+            runs.ended.add(run);
+            next = runs.next().await?;
+            continue;
+        };
+        let is_taken = error.is::<HasAnAgent>();
+        if !is_taken
+            && !matches!(error.downcast_ref(), Some(Stopped::ApprovalWithdrawn(_) | Stopped::NotInSeries(_)))
+        {
+            return Err(error);
         }
+        runs.left.push(run);
         next = runs.next().await?;
+        // The hospital may mean a run to have an agent of its own, but not this agent to have no run at all.
+        if next.is_none() && (!is_taken || runs.ended.is_empty()) {
+            return Err(error);
+        }
+        warn!("{error}; going on to any other runs");
     }
     Ok(())
 }
@@ -60,8 +66,7 @@ pub async fn work_through(
 struct Runs<'a> {
     kit: &'a Path,
     series: &'a Name,
-    /// The runs that the agent has seen end, each with its last version once the cluster has named that.
-    ended: BTreeMap<Name, Option<u64>>,
+    ended: EndedRuns,
     /// The runs that the agent may not work for.
     left: Vec<Name>,
     client: Client,
@@ -73,42 +78,44 @@ struct Next {
 }
 
 impl Runs<'_> {
-    /// It reads the kit each time, since the hospital may withdraw from a run.
-    fn remaining(&self) -> Result<Vec<Name>> {
-        let mut runs = Approvals::in_kit(self.kit).runs_of(self.series)?;
-        runs.retain(|run| !self.ended.contains_key(run) && !self.left.contains(run));
-        Ok(runs)
+    /// The run that was started first or, if none is known to have been, the one with the lowest number.
+    async fn next(&mut self) -> Result<Option<Next>> {
+        let studies = self.started_studies().await?;
+        // It reads the kit each time, since the hospital may withdraw from a run.
+        let (approvals, mut remaining, mut ended) = (Approvals::in_kit(self.kit), Vec::new(), Vec::new());
+        for run in approvals.runs_of(self.series)?.into_iter().filter(|run| !self.left.contains(run)) {
+            match approvals.get(&run)? {
+                Some(approval) if self.ended.has(&run, approval.charter) => ended.push(run),
+                _ => remaining.push(run),
+            }
+        }
+        let is_among =
+            |status: &Status, runs: &[Name]| status.study.as_ref().is_some_and(|it| runs.contains(it));
+        let started = studies.iter().filter(|status| is_among(status, &remaining));
+        let extended = studies.iter().filter(|status| is_among(status, &ended) && !status.finished);
+        Ok(match started.chain(extended).find_map(|status| status.study.clone()) {
+            Some(run) => Some(Next { run, is_started: true }),
+            None => remaining.into_iter().next().map(|run| Next { run, is_started: false }),
+        })
     }
 
-    /// The remaining run that was started first or, if none is known to have been, the one with the lowest number.
-    async fn next(&mut self) -> Result<Option<Next>> {
+    /// The studies in the order of their starts, or none if the cluster does not answer.
+    async fn started_studies(&mut self) -> Result<Vec<Status>> {
         let mut studies = self.client.studies().await;
-        // A restore or an amendment can take back a run's end, and only that run's agent has the receipts that tell which
-        // it was. But the node that answered may merely lag.
-        let is_doubted = |(run, last): (&Name, &mut Option<u64>)| {
-            !studies.as_ref().is_ok_and(|studies| is_still_over(run, last, studies))
-        };
-        if self.ended.iter_mut().any(is_doubted) {
+        // The node that says that a run is not over may merely lag.
+        if !self.ended.is_empty() && !studies.as_ref().is_ok_and(|studies| self.ended.are_all_over(studies)) {
             studies = client(self.kit)?.through_a_majority().studies().await;
-            if let Ok(studies) = &studies {
-                self.ended.retain(|run, last| is_still_over(run, last, studies));
-            }
             self.client = client(self.kit)?;
         }
-        let studies = match studies {
-            Ok(studies) => studies,
+        match &studies {
+            Ok(studies) => self.ended.update(studies),
             Err(error) => {
                 debug!(%error, "cannot ask which runs have been started");
                 // The agent may have renewed the kit's certificate meanwhile.
                 self.client = client(self.kit)?;
-                Vec::new()
             }
-        };
-        let remaining = self.remaining()?;
-        let Some(lowest) = remaining.first().cloned() else { return Ok(None) };
-        let started =
-            studies.into_iter().filter_map(|status| status.study).find(|study| remaining.contains(study));
-        Ok(Some(Next { is_started: started.is_some(), run: started.unwrap_or(lowest) }))
+        }
+        Ok(studies.unwrap_or_default())
     }
 
     /// Never returns if `awaited` is the next run to be started.
@@ -122,12 +129,6 @@ impl Runs<'_> {
             }
         }
     }
-}
-
-/// Whether the run is finished, at the version that the cluster named first, which this notes.
-fn is_still_over(run: &Name, last_version: &mut Option<u64>, studies: &[Status]) -> bool {
-    let status = studies.iter().find(|status| status.study.as_ref() == Some(run));
-    status.is_some_and(|now| now.finished && *last_version.get_or_insert(now.version) == now.version)
 }
 
 fn client(kit: &Path) -> Result<Client> {

@@ -1,0 +1,13 @@
+# `ssh` failed as a confined launcher
+
+**Who found it.** An independent check of what the code assumes about its system (X11).
+
+**How it showed.** Inside the trainer's confinement, `ssh` ended with "Bad owner or permissions" for any configuration file that it includes.
+
+**The cause.** An unprivileged user namespace can map only the agent's user, so root's files seem to be nobody's.
+
+**The fix.** If the trainer's command is `ssh`, the agent prefers Landlock, which hides the same folders and changes no owner. On a kernel without Landlock, or inside a script, `ssh` still needs `-F /dev/null`, as the guide says.
+
+**The tests.** `test_ssh_as_a_launcher_is_confined_without_namespaces`, in `make pytest/confinement`. No real connection was tried.
+
+**The cost.** Landlock's [limits](../docs/guides/hospital.md#what-the-trainer-can-reach) apply to `ssh`.
