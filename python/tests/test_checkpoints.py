@@ -130,6 +130,16 @@ def test_a_folder_like_the_original_keeps_its_modules_and_loads_in_the_versions_
             assert not Path("x").exists()
 
 
+def test_a_folder_with_weights_of_several_types_names_one_that_holds_them_all():
+    Path("net").mkdir()
+    Path("net/config.json").write_text('{"layers": 2}\n')
+    wardround.save_model({"base": torch.ones(4).bfloat16(), "head": torch.ones(4)}, "net/model.safetensors")
+    status, output = dev(sys.executable, "-c", LOOP, model="net")
+    assert status == 0, output
+    [result] = Path().glob("*/s.pretrained/config.json")
+    assert json.loads(result.read_text()) == {"layers": 2, "dtype": "float32"}
+
+
 @pytest.mark.parametrize(
     ("changes", "complaint"),
     [

@@ -66,6 +66,20 @@ def test_cox_regression_is_that_of_the_pooled_records(seed, columns, ties):
     assert_optimal(regression.result(last.model, last.pooled), reference, units)
 
 
+def test_a_model_of_ones_own_comes_back_from_a_step_that_overflows():
+    random = np.random.default_rng(8)
+    inputs = [np.column_stack([np.ones(count), random.normal(size=count)]) for count in (500, 90, 7)]
+    sites = [(x, random.poisson(np.exp(x @ [7, 0.3]))) for x in inputs]
+    poisson = """
+x, y = data
+derivatives = lambda beta: (x.T @ (y - np.exp(x @ beta)), (x.T * np.exp(x @ beta)) @ x)
+regression.newton(derivatives, samples=1, log_likelihood=lambda beta: y @ x @ beta - np.exp(x @ beta).sum())
+"""
+    last = run(poisson, sites, regression.terms(2))
+    x, y = joined(sites)
+    assert_optimal(regression.result(last.model, last.pooled), sm.Poisson(y, x), np.ones(2))
+
+
 def test_columns_are_matched_by_their_signed_names():
     sites, units = draw(6, 3)
     frames = [pd.DataFrame(x, columns=list("cab")).assign(note="text") for x, _, _ in sites]

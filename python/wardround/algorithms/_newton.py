@@ -59,6 +59,11 @@ def advance(
             log_likelihood = along(start, beta - start)
             gains = np.subtract([log_likelihood(it) for it in _FRACTIONS], log_likelihood(0))
             gains = np.fmax(gains, -_wide.LARGEST)
+        if gains[0] < -1e20:
+            # The next round goes back, and does not use these. They may have overflowed.
+            score, hessian = (
+                np.nan_to_num(it).clip(-_wide.LARGEST, _wide.LARGEST) for it in (score, hessian)
+            )
         first_diagonal = totals.first_diagonal if totals else hessian.diagonal()
         task.add(
             score=_wide.split(score),
