@@ -10,16 +10,16 @@ use serde::{Deserialize, Serialize};
 use wardround_plan::Tensors;
 
 use crate::compact::PIECE;
-use crate::header::pieces;
 use crate::layout::{STATISTICS_KEY, Statistic};
-use crate::{Base, BaseError, DType, Header, Layout, ReadRange, Tensor};
+use crate::{Base, BaseError, Layout, Tensor};
 
 /// What keeps a run of one tensor's elements from going below zero.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum Floor {
     /// Nothing may take an element below zero.
     Always,
-    /// Only the sites may. A mean that is below zero by no more than this is the work of rounding, and not theirs.
+    /// Only the sites may. A mean is not theirs if it is below zero by no more than the encoding's rounding, which this
+    /// holds, and the rounding of that element's own step.
     BeyondRounding(f64),
 }
 
@@ -89,23 +89,12 @@ impl Layout {
 
 impl Floor {
     /// `rounding` is the most by which the encoding can have moved an element of this tensor's mean.
-    pub fn of<R: ReadRange>(
-        header: &Header,
-        index: usize,
-        file: &mut R,
-        rounding: f64,
-    ) -> Result<Option<Self>, R::Error> {
-        let tensor = &header.layout().tensors()[index];
-        if tensor.is_variance() || !tensor.needs_exact_elements() {
-            return Ok(tensor.is_variance().then_some(Self::Always));
+    pub fn of(tensor: &Tensor, rounding: f64) -> Option<Self> {
+        if tensor.is_variance() {
+            Some(Self::Always)
+        } else {
+            tensor.needs_exact_elements().then_some(Self::BeyondRounding(rounding))
         }
-        // Below its least normal number, float32 has steps that no longer shrink with the value.
-        let mut largest = if tensor.dtype == DType::F64 { 0.0 } else { f32::MIN_POSITIVE.into() };
-        for piece in pieces(header.bytes_of_tensor(index)) {
-            largest = tensor.dtype.values(&file.read(piece)?).into_iter().fold(largest, f64::max);
-        }
-        // An update and its noise are each rounded to float32.
-        Ok(Some(Self::BeyondRounding(rounding + 4.0 * f64::from(f32::EPSILON) * largest)))
     }
 
     /// Gives each element that the optimizer's `change` must not move the sites' `mean` instead, or else takes it to zero.
@@ -125,7 +114,12 @@ impl Floor {
         let crosses_zero = old >= 0.0 && old + change < 0.0;
         match self {
             Self::Always => crosses_zero,
-            Self::BeyondRounding(rounding) => crosses_zero && old + mean >= -rounding,
+            Self::BeyondRounding(rounding) => {
+                // A step to zero is as large as `old`, and both it and its noise are rounded to float32. Below its least
+                // normal number, float32 has steps that no longer shrink with the value.
+                let own_rounding = 4.0 * f64::from(f32::EPSILON) * old.max(f32::MIN_POSITIVE.into());
+                crosses_zero && old + mean >= -(rounding + own_rounding)
+            }
         }
     }
 }

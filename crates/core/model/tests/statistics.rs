@@ -59,6 +59,27 @@ fn sites_can_still_train_a_scale_below_zero() {
 }
 
 #[test]
+fn a_vector_that_could_be_a_variance_takes_small_steps_below_zero_beside_a_large_value() {
+    for dtype in [DType::F32, DType::F64] {
+        let vector = |name: &str, first: f32| {
+            let values = [first, 0.0, 1e-4];
+            let bytes = match dtype {
+                DType::F32 => values.map(f32::to_le_bytes).concat(),
+                _ => values.map(|it| f64::from(it).to_le_bytes()).concat(),
+            };
+            (Tensor::new(name, [3], dtype), bytes)
+        };
+        let model = first([vector("offset", -1.0), vector("theta", 1e4)]);
+        assert!(model.layout().possible_variances().eq(["theta"]));
+        let mean = update(&model, |_, index, _| [0.0, -1.1e-3, -1.3e-3][index]);
+        let mut study = Study::new(model.clone(), Optimizer::default(), 1.0);
+        assert_eq!(study.save(&at_every_site(&model, mean)).zeroed_variances, 0);
+        let saved = values(&study.model, "theta");
+        assert!((saved[1] + 1.1e-3).abs() < 1e-6 && (saved[2] + 1.2e-3).abs() < 1e-6, "{saved:?}");
+    }
+}
+
+#[test]
 fn a_step_counts_just_the_variances_that_it_saves_as_zero_in_place_of_the_mean() {
     // Each is long enough to be stepped in several pieces.
     let model = first([floats("bn.running_var", 1.0, 30_000), floats("bn.weight", 1.0, 30_000)]);

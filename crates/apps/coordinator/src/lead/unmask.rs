@@ -216,7 +216,7 @@ fn judge(
     let sum = Sum { checked, figures: &figures, marks: &marks, metrics: &metrics };
     let approved = base.with_weights(|weights| shares.unmasking.judge(format, &reviewed, sum, weights))??;
     let errors = shares.unmasking.settings.compact_steps.then_some(&approved.download_errors[..]);
-    let recipe = base.step.recipe(&approved.rounding, errors, &mut base.parent().model)?;
+    let recipe = base.step.recipe(&approved.rounding, errors);
     let copies = shares.unmasking.charter.copies(base.step.averaged().layout());
     let recipe = base.step.with_agreed(recipe, &copies, &figures, &mut base.parent().model)?;
     Ok((approved, recipe, figures))

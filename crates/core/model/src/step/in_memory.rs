@@ -62,7 +62,7 @@ impl Stepper<'_> {
     ) -> Result<Next, StepError> {
         let (step, mut parent, len) = (self.server_step()?, self.parent(), self.base.bytes().len());
         let state_len = self.optimizer.state_len(self.base.layout());
-        let recipe = step.recipe(rounding, self.compact_steps.then_some(errors), &mut parent.model)?;
+        let recipe = step.recipe(rounding, self.compact_steps.then_some(errors));
         self.assemble(&recipe, [step.take(&recipe, mean, 0..strips, &mut parent)?], len.max(state_len))
     }
 

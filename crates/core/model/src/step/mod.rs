@@ -158,21 +158,13 @@ impl ServerStep {
 
     /// For each tensor, `rounding` has the largest error in one element of the mean. `errors` has the share of its norm by
     /// which a compact step may move it, or is `None` if nothing may be rounded.
-    pub fn recipe<R: ReadRange>(
-        &self,
-        rounding: &[f64],
-        errors: Option<&[f64]>,
-        model: &mut R,
-    ) -> Result<Recipe, StepError> {
+    pub fn recipe(&self, rounding: &[f64], errors: Option<&[f64]>) -> Recipe {
         let (rounding, errors) =
             (self.places.with_zeros(rounding), errors.map(|it| self.places.with_zeros(it)));
         let (forms, is_compact) = forms(self.header.layout(), errors.as_deref());
-        let with_floor = |(tensor, form)| {
-            let floor = Floor::of(&self.header, tensor, model, rounding[tensor]);
-            floor.map(|floor| (form, floor)).map_err(|_| StepError::Unreadable)
-        };
-        let tensors = forms.into_iter().enumerate().map(with_floor).collect::<Result<_, _>>()?;
-        Ok(Recipe { tensors, is_compact, agreed: BTreeMap::new() })
+        let floors =
+            self.header.layout().tensors().iter().zip(rounding).map(|(it, most)| Floor::of(it, most));
+        Recipe { tensors: forms.into_iter().zip(floors).collect(), is_compact, agreed: BTreeMap::new() }
     }
 
     /// The same recipe, but each tensor on whose `copies` all sites agree gets those very bytes.

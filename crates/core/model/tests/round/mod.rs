@@ -93,7 +93,7 @@ fn shared_out(from: Stepper, encoding: &Encoding, sum: &dyn Rows, rounding: &[f6
     let (header, len) = (from.base.header().clone(), from.base.bytes().len());
     let step = ServerStep::new(from.optimizer, header, from.state.map(<[u8]>::len)).unwrap();
     let parent = || Parent { model: &from.base.bytes()[..], state: from.state };
-    let recipe = step.recipe(rounding, Some(errors), &mut parent().model).unwrap();
+    let recipe = step.recipe(rounding, Some(errors));
     let slices = [0, 1, 2].map(|replica| {
         let strips = encoding.strips() * replica / 3..encoding.strips() * (replica + 1) / 3;
         let own = encoding.rows_of(strips.clone());
