@@ -119,11 +119,18 @@ impl Optimizer {
                 elements.map(|(&mean, &velocity)| of_element(mean, error, mean + momentum * velocity)).sum()
             }
             Self::FedAdam(adaptive) | Self::FedYogi(adaptive) => {
-                let Adaptive { beta1: Real(beta1), tau: Real(tau), .. } = adaptive;
-                let error = ((1.0 - beta1) / (1.0 + beta1)).sqrt();
+                let Adaptive { beta1: Real(beta1), beta2: Real(beta2), tau: Real(tau), .. } = adaptive;
+                let in_first = ((1.0 - beta1) / (1.0 + beta1)).sqrt();
                 let of_adaptive = |(&mean, &[first, second]): (&f64, &[f64; 2])| {
-                    let divisor = second.sqrt() + tau;
-                    of_element(mean, error / divisor, first / divisor)
+                    let (root, divisor) = (second.sqrt(), second.sqrt() + tau);
+                    // The errors of all rounds move Adam's root by at most the first of these. Yogi subtracts squares,
+                    // which can leave a root that is far smaller than the mean.
+                    let in_root = (1.0 - beta2).sqrt().max((1.0 - beta2) * mean.abs() / root.max(tau));
+                    // This part counts even if the mean is zero, since a mean that was rounded to zero leaves the least
+                    // divisor. An element that has never moved has no step.
+                    let (step, own) =
+                        (first / divisor, of_element(mean, in_first / divisor, first / divisor));
+                    Spread { errors: own.errors + (step * in_root / divisor).powi(2), ..own }
                 };
                 mean.iter().zip(moments.as_chunks().0).map(of_adaptive).sum()
             }

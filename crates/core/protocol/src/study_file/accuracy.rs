@@ -1,6 +1,6 @@
 //! The studies that are not signed, because their steps could not be accurate.
 
-use wardround_model::Optimizer;
+use wardround_model::{Optimizer, Real};
 
 use super::Definition;
 use crate::Hyperparameters;
@@ -17,6 +17,11 @@ pub enum Inaccurate {
          set it, and any range for it in [amendable], to at least {LEAST_TAU:e}"
     )]
     SmallTau,
+    #[error(
+        "optimizer.beta2 is so low that FedYogi would magnify the least rounding from round to round; \
+         set it, and any range for it in [amendable], to at least {LEAST_YOGI_BETA2}, or use FedAdam"
+    )]
+    LowYogiBeta2,
     #[error(
         "the first model does not show which of these vectors are running variances of batch normalization: {0:?}. \
          This study's optimizer or noise may take a trained vector below zero, and must not take a variance there. \
@@ -35,6 +40,10 @@ const WIDEST_BY_NAME: f32 = 1e12;
 /// each site adds noise of up to half such a step.
 const LEAST_TAU: f64 = 1e-6;
 
+/// Yogi's second moment jumps up or down by `1 - beta2` times the squared mean, according to which of the two is greater.
+/// Where they are nearly equal, rounding decides the direction.
+const LEAST_YOGI_BETA2: f64 = 0.95;
+
 impl Definition {
     pub(super) fn check_accuracy(&self) -> Result<(), Inaccurate> {
         let limits = &self.charter.limits;
@@ -42,11 +51,16 @@ impl Definition {
             return Err(Inaccurate::WideLimit);
         }
         let Hyperparameters { optimizer, amendable, .. } = &self.charter.hyperparameters;
-        if let Optimizer::FedAdam(adaptive) | Optimizer::FedYogi(adaptive) = optimizer {
-            let least = amendable.get("optimizer.tau").map_or(adaptive.tau, |range| range.min);
-            if least.0.min(adaptive.tau.0) < LEAST_TAU {
+        let least =
+            |key: &str, first: Real| amendable.get(key).map_or(first.0, |range| range.min.0.min(first.0));
+        match *optimizer {
+            Optimizer::FedAdam(it) | Optimizer::FedYogi(it) if least("optimizer.tau", it.tau) < LEAST_TAU => {
                 return Err(Inaccurate::SmallTau);
             }
+            Optimizer::FedYogi(it) if least("optimizer.beta2", it.beta2) < LEAST_YOGI_BETA2 => {
+                return Err(Inaccurate::LowYogiBeta2);
+            }
+            _ => {}
         }
         let averaged = self.charter.tensors.averaged_layout(self.first_model.layout());
         let possible = Vec::from_iter(averaged.possible_variances().map(String::from));
