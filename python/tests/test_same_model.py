@@ -107,8 +107,8 @@ def test_a_study_starts_from_the_last_version_of_one_that_was_stopped_in_mid_rou
 
 
 def test_the_sites_still_refuse_a_model_on_which_the_finished_study_opened_a_sum(piloted):
-    """In another number format, the cluster does not recognize it."""
-    sign_second(piloted, {"w": piloted.model(0)["w"].astype(np.float64)})
+    """With negative zeros, the cluster does not recognize it."""
+    sign_second(piloted, {"w": -piloted.model(0)["w"].astype(np.float64)})
     piloted.attempt(START, check=True)
     piloted.start_agents(*piloted.sites[:3], options="--study second")
     wait_for(lambda: piloted.audit("withdrew"), "a withdrawal")
@@ -160,3 +160,16 @@ def test_a_series_whose_runs_share_their_values_is_not_signed(alliance):
     study.write(alliance.folder, SMALLEST_STUDY | {"runs": 2, "model": "first-{run}.safetensors"})
     signed = alliance.attempt("study sign study.toml --root root --out charter.json")
     assert signed.returncode != 0 and "runs 1 and 2 start from the same model" in signed.stderr
+
+
+@pytest.mark.parametrize(("pilot_has_sums", "version"), [(False, 0), (True, 0), (True, 1)])
+def test_named_sums_do_not_make_the_same_values_another_model(scripted, pilot_has_sums, version):
+    sums = {"sums": {"cases": {"limit": 1e6}}}
+    scripted.open(SMALL_STEPS + "\ntask.add(cases=20 + site)" * pilot_has_sums)
+    scripted.play(2, rounds=2, **(sums if pilot_has_sums else {}))
+    trained_on, last = ({"w": scripted.model(it)["w"]} for it in (version, 2))
+    for terms in sums, {}:
+        sign_second(scripted, trained_on, **terms)
+        assert REFUSAL in scripted.attempt(START).stderr
+    sign_second(scripted, last, **sums)
+    scripted.attempt(START, check=True)

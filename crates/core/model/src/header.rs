@@ -118,29 +118,6 @@ impl Header {
         Ok(())
     }
 
-    /// The plain hash that this `file` would have with the values of another. It is `None` unless both have the same names,
-    /// shapes and number formats.
-    pub fn hash_with_values_of<R: ReadRange>(
-        &self,
-        file: &mut R,
-        other: &Self,
-        other_file: &mut R,
-    ) -> Result<Option<blake3::Hash>, R::Error> {
-        let (ours, theirs) = (self.layout.tensors(), other.layout.tensors());
-        let is_alike =
-            |(a, b): (&Tensor, &Tensor)| (&a.name, &a.shape, a.dtype) == (&b.name, &b.shape, b.dtype);
-        if ours.len() != theirs.len() || !ours.iter().zip(theirs).all(is_alike) {
-            return Ok(None);
-        }
-        let mut hasher = blake3::Hasher::new();
-        hasher.update(&file.read(0..self.data_start)?);
-        // The format allows no gaps between the tensors.
-        for piece in self.file_order().into_iter().flat_map(|index| pieces(other.ranges[index].clone())) {
-            hasher.update(&other_file.read(piece)?);
-        }
-        Ok(Some(hasher.finalize()))
-    }
-
     pub(crate) fn of(metadata: &Metadata, data_start: usize) -> Result<Self, ModelError> {
         let mut entries: Vec<_> = metadata.tensors().into_iter().collect();
         entries.sort_by(|(a, _), (b, _)| a.cmp(b));
@@ -166,7 +143,7 @@ impl Header {
         Ok(Self { layout, ranges, data_start })
     }
 
-    fn file_order(&self) -> Vec<usize> {
+    pub(crate) fn file_order(&self) -> Vec<usize> {
         let mut order = Vec::from_iter(0..self.ranges.len());
         order.sort_by_key(|&index| self.ranges[index].start);
         order
@@ -246,19 +223,5 @@ mod tests {
             let (header, mut file) = open(&model);
             assert_eq!(header.check_finite(&mut file).is_ok(), is_finite);
         }
-    }
-
-    #[test]
-    fn values_are_recognized_in_a_file_of_another_order() {
-        let hash = |ours: &Model, theirs: &Model| {
-            let ((header, mut file), (other, mut other_file)) = (open(ours), open(theirs));
-            header.hash_with_values_of(&mut file, &other, &mut other_file).unwrap()
-        };
-        let [earlier, later] = [1.0, 2.0].map(|last| model(PIECE_BYTES / 2, last));
-        let reordered = crate::Base::from(earlier.clone()).with_last(|tensor| tensor.name == "b");
-        let reordered = reordered.unwrap().in_memory().unwrap();
-        assert!(reordered.bytes() != earlier.bytes());
-        assert_eq!(hash(&later, &reordered), Some(blake3::hash(earlier.bytes())));
-        assert_eq!(hash(&later, &model(2, 1.0)), None);
     }
 }

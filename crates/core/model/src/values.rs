@@ -1,10 +1,12 @@
 //! Compares models by their values, so that a file which was only saved again is still recognized.
 
 use std::io;
+use std::ops::Range;
 
 use multiversion::multiversion;
 
-use crate::{Base, Model, Stored, hash_range};
+use crate::header::pieces;
+use crate::{Base, Header, Model, ReadRange, Stored, Tensor, hash_range, is_pooled};
 
 /// The values that are converted at a time.
 const BLOCK: usize = 1024;
@@ -35,6 +37,88 @@ impl Base {
     }
 }
 
+/// A model's values are those of all its tensors but the pooled ones, in the order of their names. The names themselves and
+/// the number formats do not count.
+impl Header {
+    /// The plain hash that this `file` would have with the values of another, and with named sums of zero, as a first model
+    /// has. It is `None` unless their tensors have the same lengths.
+    pub fn hash_with_values_of<R: ReadRange>(
+        &self,
+        file: &mut R,
+        other: &Self,
+        other_file: &mut R,
+    ) -> Result<Option<blake3::Hash>, R::Error> {
+        let Some(partners) = self.partners_in(other) else { return Ok(None) };
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&file.read(0..self.data_start)?);
+        // The format allows no gaps between the tensors.
+        for tensor in self.file_order() {
+            for piece in pieces(self.bytes_of_tensor(tensor)) {
+                hasher.update(&match partners[tensor] {
+                    Some(partner) => self.piece_from(tensor, piece, other, partner, other_file)?,
+                    None => vec![0; piece.len()],
+                });
+            }
+        }
+        Ok(Some(hasher.finalize()))
+    }
+
+    /// Whether this `file` has the values of another. It reads only up to the first difference.
+    pub fn has_values_of<R: ReadRange>(
+        &self,
+        file: &mut R,
+        other: &Self,
+        other_file: &mut R,
+    ) -> Result<bool, R::Error> {
+        let Some(partners) = self.partners_in(other) else { return Ok(false) };
+        // The tensors that differ between a study's versions come last.
+        for (tensor, partner) in
+            self.file_order().into_iter().rev().filter_map(|it| Some((it, partners[it]?)))
+        {
+            for piece in pieces(self.bytes_of_tensor(tensor)) {
+                if file.read(piece.clone())? != self.piece_from(tensor, piece, other, partner, other_file)? {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    /// For each tensor that is not pooled, the index of the one that has its place in `other`.
+    fn partners_in(&self, other: &Self) -> Option<Vec<Option<usize>>> {
+        let mut theirs = other.layout.tensors().iter().enumerate().filter(|(_, it)| !is_pooled(&it.name));
+        let partner = |ours: &Tensor| {
+            if is_pooled(&ours.name) {
+                return Some(None);
+            }
+            let (index, it) = theirs.next()?;
+            let can_convert = ours.dtype == it.dtype || !(ours.dtype.is_opaque() || it.dtype.is_opaque());
+            (can_convert && ours.elements() == it.elements()).then_some(Some(index))
+        };
+        let partners = self.layout.tensors().iter().map(partner).collect::<Option<_>>()?;
+        theirs.next().is_none().then_some(partners)
+    }
+
+    /// The bytes that a piece of one of this file's tensors would have with the values of its partner.
+    fn piece_from<R: ReadRange>(
+        &self,
+        tensor: usize,
+        piece: Range<usize>,
+        other: &Self,
+        partner: usize,
+        other_file: &mut R,
+    ) -> Result<Vec<u8>, R::Error> {
+        let (ours, theirs) = (self.layout.tensors()[tensor].dtype, other.layout.tensors()[partner].dtype);
+        let [first, end] = [piece.start, piece.end].map(|at| at - self.ranges[tensor].start);
+        if ours == theirs {
+            let start = other.ranges[partner].start;
+            return other_file.read(start + first..start + end);
+        }
+        let bytes = other_file.read(other.bytes_of(partner, first / ours.size()..end / ours.size()))?;
+        Ok(ours.bytes_of(&theirs.values(&bytes)))
+    }
+}
+
 impl Model {
     /// See [`Base::hash_of_values`].
     pub fn hash_of_values(&self) -> [u8; 32] {
@@ -50,7 +134,41 @@ fn narrow(values: &[f64], floats: &mut [[u8; 4]]) {
 
 #[cfg(test)]
 mod tests {
-    use crate::{DType, Model, Tensor};
+    use crate::{Base, DType, Model, Tensor};
+
+    /// A model with a long tensor that ends in `last`, and with a named sum if one is given.
+    fn model(dtype: DType, len: usize, last: f64, sum: Option<f64>) -> Model {
+        let values = Vec::from_iter((1..len).map(|at| at as f64).chain([last]));
+        let sum = sum.map(|it| (Tensor::new("wardround.sums.n", [], DType::F64), it.to_le_bytes().to_vec()));
+        let tensors = [
+            (Tensor::new("a", [3], DType::U8), vec![1, 2, 3]),
+            (Tensor::new("x", [len], dtype), dtype.bytes_of(&values)),
+        ];
+        Model::from_tensors(tensors.into_iter().chain(sum)).unwrap()
+    }
+
+    #[test]
+    fn values_are_recognized_in_another_order_or_format_and_beside_any_named_sums() {
+        const LEN: usize = 1 << 19;
+        let compare = |ours: &Model, theirs: &Model| {
+            let (file, other_file) = (&mut &ours.bytes()[..], &mut &theirs.bytes()[..]);
+            let hash = ours.header().hash_with_values_of(file, theirs.header(), other_file).unwrap();
+            (hash, ours.header().has_values_of(file, theirs.header(), other_file).unwrap())
+        };
+        for (our_sum, their_sum) in
+            [(None, None), (Some(7.0), None), (None, Some(0.0)), (Some(7.0), Some(0.0))]
+        {
+            let first = model(DType::F32, LEN, 1.0, our_sum.and(Some(0.0)));
+            let [same, later] = [1.0, 2.0].map(|last| model(DType::F32, LEN, last, our_sum));
+            for dtype in [DType::F32, DType::F64] {
+                let reordered = Base::from(model(dtype, LEN, 1.0, their_sum)).with_last(|it| it.name == "x");
+                let (reordered, hash) =
+                    (reordered.unwrap().in_memory().unwrap(), Some(blake3::hash(first.bytes())));
+                assert_eq!([&same, &later].map(|it| compare(it, &reordered)), [(hash, true), (hash, false)]);
+            }
+            assert_eq!(compare(&later, &model(DType::F32, 2, 1.0, their_sum)), (None, false));
+        }
+    }
 
     #[test]
     fn long_tensors_are_hashed_as_their_values_in_float32() {

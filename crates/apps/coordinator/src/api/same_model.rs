@@ -1,7 +1,8 @@
 //! Rejects an operator's request that would have two studies train on the same values, even in different files.
 //!
 //! All versions of a study have the same header. So a model's values are hashed under the header of another study's newest
-//! file, and that hash is the one that the other study would know the model by.
+//! file, and that hash is the one that the other study would know the model by. Named sums are part of a version's file
+//! and cannot be guessed, so the versions of a study that has those are read as well.
 
 use std::fmt::Display;
 
@@ -47,9 +48,10 @@ pub async fn check(call: &Call, files: &Files, charter: &Charter, mut ours: Mode
         let mut theirs = open(files, newest).await?;
         let their_hash;
         (their_hash, ours) = blocking(move || (hash_with_values(&mut theirs, &mut ours), ours)).await;
-        if let Some(hash) = their_hash.map_err(|error| cannot_compare(newest, error))?
-            && call.log.ledger().studies().named(&other).is_some_and(|study| study.trains_on(hash))
-        {
+        let Some(hash) = their_hash.map_err(|error| cannot_compare(newest, error))? else { continue };
+        let trains_on_it =
+            call.log.ledger().studies().named(&other).is_some_and(|study| study.trains_on(hash));
+        if trains_on_it || is_among(files, versions_with_sums(call, &other), &ours).await? {
             return Err(Failure::Rejected(Rejection::SameModel(other).to_string()));
         }
     }
@@ -58,6 +60,29 @@ pub async fn check(call: &Call, files: &Files, charter: &Charter, mut ours: Mode
 
 fn hash_with_values(file: &mut ModelFile, values: &mut ModelFile) -> Result<Option<Digest>, Unusable> {
     Ok(file.header()?.hash_with_values_of(file, &values.header()?, values)?.map(Digest::from))
+}
+
+/// The versions that a study with named sums trains or has trained on, as far as the nodes still have them.
+fn versions_with_sums(call: &Call, study: &Name) -> Vec<Digest> {
+    let ledger = call.log.ledger();
+    let Some(study) = ledger.studies().named(study).filter(|it| !it.charter.body.sums.is_empty()) else {
+        return Vec::new();
+    };
+    let kept = study.versions().iter().filter(|version| study.versions().is_on_nodes(version.number));
+    kept.map(|version| version.hash).filter(|&hash| study.trains_on(hash)).collect()
+}
+
+/// Whether one of these versions has the values of `ours`.
+async fn is_among(files: &Files, versions: Vec<Digest>, ours: &ModelFile) -> Reply<bool> {
+    for hash in versions {
+        let (mut file, header) = files.model(hash).await.map_err(|error| cannot_compare(hash, error))?;
+        let mut ours = ours.clone();
+        let compare = move || header.has_values_of(&mut file, &ours.header()?, &mut ours);
+        if blocking(compare).await.map_err(|error| cannot_compare(hash, error))? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Each study that must have other models, with the hash of its newest version, which is never archived. If that was deleted,
