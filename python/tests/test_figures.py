@@ -139,3 +139,22 @@ def test_one_sites_false_loss_does_not_end_the_study(scripted):
     scripted.operate("study resume")
     scripted.wait_for_version(2)
     assert not scripted.status()["finished"]
+
+
+CODES = [(0, 100), (1, 2), (1, -1), (9, 3), (0.9, 0.1)]
+
+
+def test_a_flag_shows_neither_one_patient_nor_one_site_however_it_is_coded(scripted):
+    scripted.open(f"""
+{SMALL_STEPS}
+cases = {{"one": site == 1, "seven": 7 * (site == 1), "many": 70}}
+for name, count in cases.items():
+    is_rare = np.arange(300 + 41 * site) < count
+    task.report({{f"{{name}}-{{it}}": np.where(is_rare, *codes) for it, codes in enumerate({CODES})}})
+""")
+    names = [f"{name}-{it}" for name in ("one", "seven", "many") for it in range(len(CODES))]
+    scripted.play(1, metrics=dict.fromkeys(names, "mean"))
+    [row] = rows_of(scripted)
+    assert [name for name in names if row[name] is not None] == names[-len(CODES) :]
+    for index, (rare, usual) in enumerate(CODES):
+        assert (row[f"many-{index}"] - usual) / (rare - usual) == pytest.approx(210 / 1023, abs=0.04)

@@ -269,6 +269,6 @@ def test_a_report_is_checked_against_the_studys_metrics(tmp_path):
         metrics = {"k": "mean", "m": "mean", "n": "mean", "h": {"histogram": {"shape": [2]}}}
         agent.give(tmp_path / "first.safetensors", metrics=metrics)
         assert agent.receive()["measurement"] == {"value": 0.5, "records": 7}
-        assert agent.receive()["measurement"] == {"value": 1.5, "records": 2}
+        assert agent.receive()["measurement"] == {"value": 1.5, "records": 2, "modes": [[1, 1], [2, 1]]}
         assert not agent.update().any()
         agent.finish()

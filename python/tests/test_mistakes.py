@@ -7,6 +7,7 @@ import pytest
 
 from agent import Agent
 
+ONE_AND_THREE = {"value": 2, "records": 2, "modes": [[1, 1], [3, 1]]}
 METRICS = {"mean": "mean", "sum": "sum", "lists": "mean", "none": "mean", "feature": {"feature": {}}}
 
 
@@ -40,10 +41,10 @@ def test_the_values_that_a_masked_array_hides_are_missing(model):
     """
     with Agent.running(script) as agent:
         agent.give(model, metrics=METRICS)
-        assert agent.receive()["measurement"] == {"value": 2, "records": 2}
+        assert agent.receive()["measurement"] == ONE_AND_THREE
         assert agent.receive()["measurement"] == {"value": 4}
-        assert agent.receive()["measurement"] == {"value": 2, "records": 4}
-        assert agent.receive()["measurement"] == {"value": 2, "records": 2, "variance": 1}
+        assert agent.receive()["measurement"] == {"value": 2, "records": 4, "modes": [[1, 2], [3, 2]]}
+        assert agent.receive()["measurement"] == ONE_AND_THREE | {"variance": 1}
         evaluation = agent.receive()
         assert (evaluation["records"], evaluation["loss"]) == (2, None)
         assert evaluation["floats"].tolist() == [0.75, 0.25]
@@ -84,10 +85,10 @@ def test_the_missing_values_of_pandas_are_missing_and_times_are_refused(model):
     """
     with Agent.running(script) as agent:
         agent.give(model, metrics=METRICS)
-        assert agent.receive()["measurement"] == {"value": 1 / 3, "records": 3}
+        assert agent.receive()["measurement"] == {"value": 1 / 3, "records": 3, "modes": [[0, 2], [1, 1]]}
         assert agent.receive()["measurement"] == {"value": 4}
-        assert agent.receive()["measurement"] == {"value": 2, "records": 2}
-        assert agent.receive()["measurement"] == {"value": 2, "records": 2, "variance": 1}
+        assert agent.receive()["measurement"] == ONE_AND_THREE
+        assert agent.receive()["measurement"] == ONE_AND_THREE | {"variance": 1}
         assert agent.receive()["floats"].tolist() == [0.75, 0.25]
         agent.update()
         agent.finish()

@@ -93,7 +93,8 @@ def test_unequal_shards_give_the_samples_and_figures_of_the_pooled_records(model
         assert (evaluation["records"], evaluation["loss"]) == (30, pytest.approx(values.mean()))
         assert evaluation["floats"].tolist() == [*values[values > 0.4], *values[values <= 0.4]]
         for name, metric in from_agent(metrics).items():
-            expected = {key: pytest.approx(it) for key, it in measure(name, metric, values, 30).items()}
+            expected = measure(name, metric, values, 30)
+            expected = {key: it if key == "modes" else pytest.approx(it) for key, it in expected.items()}
             assert agent.receive()["measurement"] == expected
         assert agent.receive()["measurement"] == {"counts": np.bincount(values > 0.4).tolist()}
         assert agent.update().tolist() == [0.25] * 5

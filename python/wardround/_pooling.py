@@ -10,6 +10,8 @@ from typing import Any
 
 import numpy as np
 
+from ._metrics import modes
+
 log = logging.getLogger("wardround")
 
 # Devices that work on the same numbers may still round them differently.
@@ -99,6 +101,10 @@ def _pool_metric(parts: Sequence[Message]) -> Message:
         shares = np.array([shard["records"] for shard in shards]) / max(pooled["records"], 1)
         means = np.array([shard["value"] for shard in shards])
         pooled["value"] = float(shares @ means)
+        if all("modes" in shard for shard in shards):
+            values, counts = np.reshape([it for shard in shards for it in shard["modes"]], (-1, 2)).T
+            distinct, places = np.unique(values, return_inverse=True)
+            pooled["modes"] = modes(distinct, np.bincount(places, counts).astype(int), pooled["records"])
         if "variance" in shards[0]:
             spreads = [shard["variance"] for shard in shards] + (means - pooled["value"]) ** 2
             pooled["variance"] = float(shares @ spreads)
@@ -110,6 +116,8 @@ def _pool_metric(parts: Sequence[Message]) -> Message:
 def _is_close(one: Any, other: Any) -> bool:
     if isinstance(one, dict):
         return one.keys() == other.keys() and all(_is_close(one[key], other[key]) for key in one)
+    if isinstance(one, list) and isinstance(other, list):
+        return len(one) == len(other) and all(map(_is_close, one, other))
     if isinstance(one, float) and isinstance(other, float):
         return math.isclose(one, other, rel_tol=_TOLERANCE)
     return bool(one == other)

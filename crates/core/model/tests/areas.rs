@@ -41,6 +41,52 @@ fn each_area_is_within_its_stated_error_or_is_withheld() {
 }
 
 #[test]
+fn the_stated_error_covers_the_blur() {
+    let (mut rng, mut shares) = (SmallRng::seed_from_u64(3), Vec::new());
+    for study in 0..1500 {
+        let (prevalence, size) = (rng.random_range(0.02..0.4), 1 << rng.random_range(5..11));
+        let (count, difference) = (rng.random_range(3..16), rng.random_range(0.0..3.0f64).powi(2) / 3.0);
+        let steepness = rng.random_range(0.3..2.0);
+        let mut site = |_| {
+            let (shift, size) = (difference * rng.random_range(-1.0..1.0), rng.random_range(size / 8..size));
+            records(&mut rng, size, prevalence, |signal| sigmoid(steepness * (signal + shift) - 2.0))
+        };
+        let sites = Vec::from_iter((0..count).map(&mut site));
+        let metrics = pool_blurred(&sites, study, 0);
+        for (name, area, truth) in compare(&metrics, &sites) {
+            let Some(area) = area else { continue };
+            let error = metrics.error(name).unwrap();
+            assert!((area - truth).abs() <= error + 1e-9, "{name} {area} ± {error} for {truth}");
+            shares.push((area - truth).abs() / error);
+        }
+    }
+    shares.sort_by(f64::total_cmp);
+    let [median, most] = [shares[shares.len() / 2], shares[shares.len() - 1]];
+    println!(
+        "{} areas were off by {median:.2} of their error in the median, and by at most {most:.2}",
+        shares.len()
+    );
+    assert!(shares.len() > 2000 && most > 0.4, "the error is far wider than it need be");
+}
+
+#[test]
+fn scores_that_stay_the_same_give_the_same_blurred_areas_in_every_round() {
+    let mut rng = SmallRng::seed_from_u64(4);
+    let sites = Vec::from_iter((0..4).map(|_| records(&mut rng, 100, 0.07, |signal| sigmoid(signal - 2.8))));
+    let first = pool_blurred(&sites, 0, 0);
+    assert!(first.auroc().is_some() && (1..10).all(|round| pool_blurred(&sites, 0, round) == first));
+}
+
+#[test]
+fn the_blur_of_a_large_study_leaves_a_small_error() {
+    let mut rng = SmallRng::seed_from_u64(5);
+    let sites =
+        Vec::from_iter((0..100).map(|_| records(&mut rng, 10_000, 0.02, |signal| sigmoid(signal - 3.9))));
+    let error = pool_blurred(&sites, 0, 0).error("auroc").unwrap();
+    assert!(error < 0.005, "{error}");
+}
+
+#[test]
 fn ordinary_scores_and_scores_of_a_few_levels_are_shown() {
     let kinds: [fn(f64) -> f64; 7] = [
         |signal| sigmoid(signal - 3.9),
@@ -98,16 +144,37 @@ fn words(site: usize, records: &[Record]) -> Vec<u32> {
     let (terms, secret) = (MetricTerms { exact: true, ..MetricTerms::default() }, [site as u8; 32]);
     let reporter =
         Reporter { terms, honest_sites: 2, site_secret: secret.into(), round_secret: secret.into() };
+    words_of(&reporter, records)
+}
+
+fn words_of(reporter: &Reporter, records: &[Record]) -> Vec<u32> {
     let evaluation = Evaluation::new(records.len() as u64, Some(0.5)).unwrap();
     reporter.words(Some(&evaluation.with_scores(records.iter().copied()).unwrap()))
 }
 
 fn pool(sites: &[Vec<Record>]) -> Metrics {
+    let exact = MetricTerms { exact: true, ..MetricTerms::default() };
+    read(&exact, sites.iter().enumerate().map(|(site, records)| words(site, records)).collect())
+}
+
+/// Each study has other sites, with other secrets.
+fn pool_blurred(sites: &[Vec<Record>], study: usize, round: usize) -> Metrics {
+    let (terms, secret) =
+        (MetricTerms::default(), |text: String| (*blake3::hash(text.as_bytes()).as_bytes()).into());
+    let words = |(site, records): (usize, &Vec<Record>)| {
+        let (site_secret, round_secret) =
+            (secret(format!("{study} {site}")), secret(format!("{site} in {round}")));
+        words_of(&Reporter { terms: terms.clone(), honest_sites: 2, site_secret, round_secret }, records)
+    };
+    read(&terms, sites.iter().enumerate().map(words).collect())
+}
+
+fn read(terms: &MetricTerms, uploads: Vec<Vec<u32>>) -> Metrics {
     let mut sum = vec![0u32; Evaluation::WORDS];
-    for (site, records) in sites.iter().enumerate() {
-        sum.iter_mut().zip(words(site, records)).for_each(|(sum, word)| *sum = sum.wrapping_add(word));
+    for words in &uploads {
+        sum.iter_mut().zip(words).for_each(|(sum, &word)| *sum = sum.wrapping_add(word));
     }
-    pooling::from_sum(&sum, &MetricTerms::default(), sites.len() as u32).unwrap()
+    pooling::from_sum(&sum, terms, uploads.len() as u32).unwrap()
 }
 
 /// Each area's name, its pooled figure, and its true one as scikit-learn defines it.

@@ -8,6 +8,9 @@
 //! Whoever knows one true count learns its secret draw. So a draw serves only one *band* of counts, from some number to
 //! twice that. A count that wobbles stays in one or two bands, and so cannot be averaged.
 
+use super::Measurement;
+use super::limbs::COUNT_LIMIT;
+
 /// One site's secret shifts.
 #[derive(Clone, Copy)]
 pub(super) struct Blur<'a> {
@@ -21,32 +24,71 @@ impl Blur<'_> {
     pub fn count(self, cell: usize, count: u64) -> u64 {
         let Some(secret) = self.secret else { return count };
         let reach = (count.isqrt() + 2).min(count);
-        let draw = |purpose: &str| {
-            let hash = blake3::keyed_hash(secret, format!("{purpose} {cell} {}", self.metric).as_bytes());
-            u128::from(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")))
-        };
+        let draw = |purpose: &str| u128::from(self.draw(secret, &format!("{purpose} {cell}")));
         // The edges are secret too. Otherwise a figure that jumps would show that its count is at a known edge.
         let band = (u128::from(count.max(1)) * ((1 << 64) + draw("edges"))).ilog2();
         count - reach + ((draw(&band.to_string()) * u128::from(2 * reach + 1)) >> 64) as u64
     }
 
+    /// A number from 0 to 1, at which to begin to [`resample`] a class.
+    pub fn offset(self, class: &str) -> f64 {
+        self.secret.map_or(0.0, |secret| self.draw(secret, &format!("offset {class}")) as f64 / 2f64.powi(64))
+    }
+
     /// A sum that is a whole number is taken for a count.
     pub fn sum(self, sum: f64) -> f64 {
-        match as_count(sum) {
-            Some(count) if self.secret.is_some() => self.count(0, count) as f64,
-            _ => sum,
+        match whole_total(sum, 1)
+            .filter(|count| self.secret.is_some() && (0.0..COUNT_LIMIT as f64).contains(count))
+        {
+            Some(count) => self.count(0, count as u64) as f64,
+            None => sum,
         }
     }
 
-    /// A mean and its number of records. A share of the records, such as an accuracy, is blurred as two counts: the
-    /// records that are in it, and the others. Any other mean keeps its value.
-    pub fn mean(self, mean: f64, records: u64) -> (f64, u64) {
-        match as_share(mean, records).filter(|_| self.secret.is_some()) {
-            Some(hits) => {
-                let (hits, misses) = (self.count(0, hits), self.count(1, records - hits));
-                (hits as f64 / (hits + misses).max(1) as f64, hits + misses)
-            }
-            None => (mean, self.count(0, records)),
+    /// A mean and its number of records. A column of two values, such as the hits and misses of an accuracy, is blurred as
+    /// two counts. Any other mean keeps its value.
+    pub fn mean(self, measurement: &Measurement) -> Measurement {
+        let &Measurement { value, records, .. } = measurement;
+        if self.secret.is_none() {
+            return measurement.clone();
+        }
+        if let Some([(high, hits), (low, misses)]) = two_values(measurement) {
+            let (hits, misses) = (self.count(0, hits), self.count(1, misses));
+            let value = (high * hits as f64 + low * misses as f64) / (hits + misses).max(1) as f64;
+            let modes = Some(vec![(high, hits), (low, misses)]);
+            return Measurement { value, records: hits + misses, modes, ..Measurement::default() };
+        }
+        let blurred = self.count(0, records);
+        // A whole total stays whole. Its fraction would otherwise have the site's number of records as its denominator,
+        // and so could be told from the other sites' in the sum.
+        let value = match whole_total(value, records) {
+            Some(_) if blurred > 0 => (value * blurred as f64).round() / blurred as f64,
+            _ => value,
+        };
+        Measurement { value, records: blurred, ..Measurement::default() }
+    }
+
+    fn draw(self, secret: &[u8; 32], purpose: &str) -> u64 {
+        let hash = blake3::keyed_hash(secret, format!("{purpose} {}", self.metric).as_bytes());
+        u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+}
+
+/// The greater and the lesser of a column's two values, each with its records. A share of the records has 1 and 0.
+pub(super) fn two_values(
+    &Measurement { value, records, ref modes, .. }: &Measurement,
+) -> Option<[(f64, u64); 2]> {
+    match modes.as_deref() {
+        Some(&[one, other]) if one.1 + other.1 == records => {
+            Some(if one.0 > other.0 { [one, other] } else { [other, one] })
+        }
+        Some(&[(_, count)]) if count < records => None,
+        Some([] | [_, _, ..]) => None,
+        Some([(usual, _)]) if ![0.0, 1.0].contains(usual) => None,
+        Some([_]) | None => {
+            let hits =
+                whole_total(value, records).filter(|hits| (0.0..=records as f64).contains(hits))? as u64;
+            Some([(1.0, hits), (0.0, records - hits)])
         }
     }
 }
@@ -63,17 +105,13 @@ pub(super) fn resample(histogram: &[u64], total: u64, offset: f64) -> impl Itera
     })
 }
 
-/// The whole number that `value` is, to within the rounding of a trainer that works in float32. The tolerance has a
-/// cap, or every large value would pass for a count.
-fn as_count(value: f64) -> Option<u64> {
-    let is_whole = (value - value.round()).abs() <= (1e-6 * value).min(0.005);
-    is_whole.then_some(value.round() as u64).filter(|&count| count < super::limbs::COUNT_LIMIT)
-}
-
-/// The number of records of which `mean` is the share. Among very many records, float32 cannot say that to within
-/// the cap of [`as_count`], so the share's own float32 is accepted too.
-fn as_share(mean: f64, records: u64) -> Option<u64> {
-    let nearest = (mean * records as f64).round();
-    let is_its_float32 = f64::from((nearest / records as f64) as f32) == mean;
-    as_count(if is_its_float32 { nearest } else { mean * records as f64 }).filter(|&hits| hits <= records)
+/// The total behind a mean, if that is a whole number to within the trainer's rounding.
+///
+/// Any real number has a chance of twice the tolerance to pass for whole, so the tolerance has a low cap. A trainer that works
+/// in float32 gets a higher one. Among very many records even that is too low, so the exact mean's float32 is accepted too.
+pub(super) fn whole_total(mean: f64, records: u64) -> Option<f64> {
+    let (total, in_float32) = (mean * records as f64, |value: f64| f64::from(value as f32));
+    let cap = if in_float32(mean) == mean { 1e-4 } else { 2e-6 };
+    let is_near = (total - total.round()).abs() <= (1e-6 * total.abs()).min(cap);
+    (is_near || in_float32(total.round() / records as f64) == mean).then_some(total.round())
 }

@@ -30,6 +30,10 @@ pub struct Measurement {
     pub variance: f64,
     /// A histogram, in row-major order.
     pub counts: Vec<u64>,
+    /// The values behind a mean or a feature, each with its number of records, if there are at most two. Otherwise it has
+    /// the value of most records, if there is one. It is `None` if the trainer has not seen the records' values.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub modes: Option<Vec<(f64, u64)>>,
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -95,13 +99,15 @@ impl Evaluation {
         let Some(kind) = terms.named.get(&name) else {
             return Err(EvaluationError::Undeclared(name));
         };
-        let (Measurement { records, value, variance, counts }, cells) = (&measurement, kind.cells());
+        let (Measurement { records, value, variance, counts, modes }, cells) = (&measurement, kind.cells());
         if counts.len() != cells {
             return Err(EvaluationError::Cells(name, counts.len(), cells));
         }
         let fits = value.abs() < VALUE_LIMIT
             && (0.0..VALUE_LIMIT * VALUE_LIMIT).contains(variance)
-            && counts.iter().chain([records]).all(|&count| count < COUNT_LIMIT);
+            && counts.iter().chain([records]).all(|&count| count < COUNT_LIMIT)
+            && modes.iter().flatten().all(|(value, _)| value.abs() < VALUE_LIMIT)
+            && modes.iter().flatten().map(|&(_, count)| count).fold(0, u64::saturating_add) <= *records;
         if !fits {
             return Err(EvaluationError::OutOfRange(name));
         }

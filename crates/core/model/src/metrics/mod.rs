@@ -4,6 +4,7 @@
 //! [`Pooling`] turns the sum of those words into the alliance's [`Metrics`]. `docs/metrics.md` is the specification.
 
 mod blur;
+mod blurred_areas;
 mod disclosure;
 mod evaluation;
 mod limbs;
@@ -12,6 +13,7 @@ mod pooling;
 mod scores;
 mod tally;
 mod terms;
+mod unusual;
 mod words;
 
 pub use evaluation::{Evaluation, EvaluationError, Measurement};

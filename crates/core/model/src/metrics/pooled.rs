@@ -48,9 +48,9 @@ pub struct Provenance {
     pub counted_sites: u32,
     /// How many of them are in each figure that is shown, by its name. The names include `loss`, `auroc` and `auprc`.
     pub sites: BTreeMap<String, u32>,
-    /// How far the binning of the scores can have moved `auroc` and `auprc`. It is given for a withheld figure too.
+    /// How far the binning of the scores and the blur can have moved `auroc` and `auprc`. It is given for a withheld figure too.
     pub errors: BTreeMap<String, f64>,
-    /// Whether each site blurred its counts first. That moves a figure by about its sampling error, beyond `errors`.
+    /// Whether each site blurred its counts first. That moves a figure by up to about its sampling error.
     pub blurred: bool,
     /// The figures that are missing because they could tell of a few records or a single site.
     #[serde(default)]
@@ -87,7 +87,7 @@ impl Metrics {
     /// and with two, either could subtract its part and read the other's.
     pub const LEAST_SITES: u32 = 3;
 
-    /// An area is withheld if it could be off by more than this. The order within a bin matters more to the AUPRC.
+    /// An area is withheld if the binning could have moved it by more than this. The order within a bin matters more to the AUPRC.
     pub const MOST_AUROC_ERROR: f64 = 0.01;
     pub const MOST_AUPRC_ERROR: f64 = 0.02;
 

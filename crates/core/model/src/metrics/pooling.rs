@@ -37,11 +37,12 @@ impl Pooling<'_> {
         let least_sites = if has_consent { 1 } else { Metrics::LEAST_SITES };
         let mut next = |length: usize| open(words.split_off(..length)?, least_sites..=self.counted_sites);
         let tally = |kind: &MetricKind, (sites, words)| {
-            Tally::read(kind, words).map(|it| (sites, if has_consent { it.with_consent() } else { it }))
+            Tally::read(kind, sites, words)
+                .map(|it| (sites, if has_consent { it.with_consent() } else { it }))
         };
         let loss = next(MetricKind::Mean.words()).and_then(|it| tally(&MetricKind::Mean, it));
-        let mut scores =
-            next(Evaluation::SCORE_WORDS).and_then(|(sites, words)| Some((sites, Areas::read(words)?)));
+        let mut scores = next(Evaluation::SCORE_WORDS)
+            .and_then(|(sites, words)| Some((sites, Areas::read(words, sites)?)));
         if has_consent && let Some((_, areas)) = &mut scores {
             areas.classes = areas.classes.map(Part::with_consent);
         }
@@ -121,20 +122,26 @@ impl Pooling<'_> {
         ]
         .map(|(name, sites, estimate, most_error)| {
             provenance.hidden.extend(sites.is_none().then(|| name.into()));
-            provenance.area(name, sites?, estimate, most_error)
+            let blur = match estimate?.blur {
+                _ if self.terms.exact => 0.0,
+                // It follows from the number of records in each class, so it must not say much about those.
+                blur if hides_classes => 4f64.powf(blur.log(4.0).ceil()),
+                blur => blur,
+            };
+            provenance.area(name, sites?, Estimate { blur, ..estimate? }, most_error)
         })
     }
 }
 
 impl Provenance {
-    /// Notes an area, and returns it in millionths unless it must be withheld.
-    fn area(&mut self, name: &str, sites: u32, estimate: Option<Estimate>, most_error: f64) -> Option<u32> {
-        let Estimate { value, error } = estimate?;
+    /// Notes an area, and returns it in millionths unless its bins are too coarse for it.
+    fn area(&mut self, name: &str, sites: u32, estimate: Estimate, most_error: f64) -> Option<u32> {
+        let Estimate { value, error, blur } = estimate;
         let millionths = (value * MILLION).round();
         // The rounding counts too. The slack keeps the last bits of a float from making an exact figure look inexact.
-        let error = (error * MILLION + (millionths - value * MILLION).abs() - 1e-6).max(0.0).ceil() / MILLION;
-        self.errors.insert(name.into(), error);
-        (error <= most_error).then(|| {
+        let error = (error * MILLION + (millionths - value * MILLION).abs() - 1e-6).max(0.0).ceil();
+        self.errors.insert(name.into(), ((error + (blur * MILLION).ceil()) / MILLION).min(1.0));
+        (error / MILLION <= most_error).then(|| {
             self.sites.insert(name.into(), sites);
             millionths as u32
         })
@@ -149,7 +156,7 @@ fn as_a_loss(loss: Tally, sites: u32) -> Tally {
         Some(Part { value, .. }) if value == 0.0 || Some(value) == loss.records.map(|it| it as f64) => None,
         Some(Part { value, .. }) => Some(Part { value, sites }),
     };
-    Tally { total, sites_with_misses: sites, ..loss }
+    Tally { total, sites_with_misses: sites, unusual: Part { value: 0, sites: 0 }, ..loss }
 }
 
 /// How many sites have records for a metric, and its words after the head. `None` if they are too few, or if a site

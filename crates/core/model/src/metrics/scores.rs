@@ -6,9 +6,9 @@
 //! that many of its records share.
 
 use super::blur::resample;
-use super::limbs;
 use super::tally::Part;
 use super::terms::CELL_WORDS;
+use super::{blurred_areas, limbs};
 
 /// The bins in the histogram of each class.
 pub(super) const BINS: usize = 2048;
@@ -30,15 +30,17 @@ pub(super) struct Areas {
     pub auprc: Option<Estimate>,
 }
 
-/// The true figure is within `error` of `value`, whatever the order of the scores within their bins.
+/// The figure of the scores that were sent is within `error` of `value`, whatever their order within their bins.
 #[derive(Clone, Copy)]
 pub(super) struct Estimate {
     pub value: f64,
     pub error: f64,
+    /// How much further the true figure can be, if the sites blurred their counts.
+    pub blur: f64,
 }
 
 /// The positive records, and then the negative ones.
-type ByClass<T> = [T; 2];
+pub(super) type ByClass<T> = [T; 2];
 
 #[derive(Clone, Copy, Default, PartialEq)]
 struct Bin {
@@ -109,8 +111,8 @@ impl Scores {
 }
 
 impl Areas {
-    /// Reads the sum of the sites' words. `None` if a bin has overflowed its word, which takes four billion records.
-    pub fn read(mut words: &[u32]) -> Option<Self> {
+    /// Reads the sum of so many sites' words. `None` if a bin has overflowed its word, which takes four billion records.
+    pub fn read(mut words: &[u32], sites: u32) -> Option<Self> {
         let classes = [Part::read_cell(&mut words)?, Part::read_cell(&mut words)?];
         let totals = classes.map(|class| class.value);
         let histograms = [words.split_off(..BINS)?, words.split_off(..BINS)?];
@@ -128,20 +130,26 @@ impl Areas {
             ranking.add_bin(records, &Vec::from_iter(in_bin.map(|(_, tied)| tied)))?;
         }
         let [positives, negatives] = ranking.above;
-        let estimate = |[least, most]: [f64; 2], likely: f64, divisor: f64| {
+        let estimate = |[least, most]: [f64; 2], likely: f64, divisor: f64, blur: f64| {
             let (value, error) = (likely / divisor, (most - likely).max(likely - least) / divisor);
-            (positives > 0.0 && negatives > 0.0).then_some(Estimate { value, error })
+            (positives > 0.0 && negatives > 0.0).then_some(Estimate { value, error, blur })
         };
         let [least_pairs, most_pairs] = ranking.ordered_pairs;
         let used = Vec::from_iter(
             (0..BINS).map(|bin| histograms.map(|bins| u64::from(bins[bin]))).filter(|&bin| bin != [0, 0]),
         );
+        let blur = blurred_areas::errors(&used, sites);
         Some(Self {
             records: totals[0] + totals[1],
             classes,
             confusion: if used.len() == 2 { used.concat() } else { Vec::new() },
-            auroc: estimate(ranking.ordered_pairs, (least_pairs + most_pairs) / 2.0, positives * negatives),
-            auprc: estimate(ranking.precisions, ranking.likely_precisions, positives),
+            auroc: estimate(
+                ranking.ordered_pairs,
+                (least_pairs + most_pairs) / 2.0,
+                positives * negatives,
+                blur[0],
+            ),
+            auprc: estimate(ranking.precisions, ranking.likely_precisions, positives, blur[1]),
         })
     }
 }

@@ -1,7 +1,7 @@
 //! One metric as the sum of the sites' words has it. Only the node that unmasks sees this, and it is never stored.
 
 use super::limbs::{self, SQUARES_WORDS, TOTAL_WORDS, UNIT_BITS};
-use super::{MetricKind, Metrics};
+use super::{MetricKind, Metrics, unusual};
 
 /// All that the sum says of one metric.
 pub(super) struct Tally {
@@ -12,6 +12,8 @@ pub(super) struct Tally {
     pub total: Option<Part<f64>>,
     /// The sites at which some value is not 1. In a rate, those are the sites that have misses.
     pub sites_with_misses: u32,
+    /// The [`unusual`] records behind a mean or a feature, and the sites that have any.
+    pub unusual: Part<u64>,
     /// It is 0 unless this is a feature.
     pub variance: f64,
     pub cells: Vec<Part<u64>>,
@@ -25,8 +27,8 @@ pub(super) struct Part<T> {
 }
 
 impl Tally {
-    /// Reads the words after a metric's head. `None` if they are forged, or if a mean has no records.
-    pub fn read(kind: &MetricKind, mut words: &[u32]) -> Option<Self> {
+    /// Reads the words after the head of a metric that so many `sites` reported. `None` if they are forged, or if a mean has no records.
+    pub fn read(kind: &MetricKind, sites: u32, mut words: &[u32]) -> Option<Self> {
         let words = &mut words;
         let mut tally = Self::of_records(kind.clone(), None);
         if let MetricKind::Mean | MetricKind::Feature { .. } = kind {
@@ -35,9 +37,10 @@ impl Tally {
         if !matches!(kind, MetricKind::Histogram { .. }) {
             let total = limbs::read(words, TOTAL_WORDS)?;
             let value = limbs::from_units(&total, UNIT_BITS);
-            tally.total = Some(Part { value, sites: *words.split_off_first()? });
+            let mut adding_sites = *words.split_off_first()?;
             if let Some(records) = tally.records {
-                tally.sites_with_misses = *words.split_off_first()?;
+                ([adding_sites, tally.sites_with_misses], tally.unusual) =
+                    unusual::read([adding_sites, *words.split_off_first()?], sites);
                 if let MetricKind::Feature { .. } = kind {
                     // In whole numbers this difference is exact, however small the spread is beside the mean.
                     let spread = limbs::read(words, SQUARES_WORDS)? * records - &total * &total;
@@ -45,6 +48,7 @@ impl Tally {
                         limbs::from_units(&spread, 2 * UNIT_BITS).max(0.0) / (records as f64).powi(2);
                 }
             }
+            tally.total = Some(Part { value, sites: adding_sites });
         }
         tally.cells = (0..kind.cells()).map(|_| Part::read_cell(words)).collect::<Option<_>>()?;
         if let MetricKind::Histogram { .. } = kind {
@@ -57,13 +61,15 @@ impl Tally {
     pub fn with_consent(mut self) -> Self {
         self.total = self.total.map(Part::with_consent);
         self.sites_with_misses = self.sites_with_misses.saturating_mul(Metrics::LEAST_SITES);
+        self.unusual = self.unusual.with_consent();
         self.cells = self.cells.into_iter().map(Part::with_consent).collect();
         self
     }
 
     /// A tally that says nothing but its number of records.
     pub fn of_records(kind: MetricKind, records: Option<u64>) -> Self {
-        Self { kind, records, total: None, sites_with_misses: 0, variance: 0.0, cells: Vec::new() }
+        let unusual = Part { value: 0, sites: 0 };
+        Self { kind, records, total: None, sites_with_misses: 0, unusual, variance: 0.0, cells: Vec::new() }
     }
 }
 

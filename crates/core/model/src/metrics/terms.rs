@@ -75,6 +75,8 @@ const MOST_CELLS_IN_ALL: usize = 20_000;
 const MOST_CELLS: usize = 2_500;
 const RESERVED: [&str; 10] =
     ["study", "version", "round", "seconds", "sites", "clipped_sites", "loss", "auroc", "auprc", "records"];
+/// Further columns of a history. Earlier releases signed studies with these names, so only a new charter is refused for them.
+const RESERVED_SINCE_0_5: [&str; 3] = ["provenance", "by_site", "scored_version"];
 
 impl MetricTerms {
     /// The words that the named metrics add to an upload.
@@ -94,6 +96,12 @@ impl MetricTerms {
             kind.check(name, self.exact)?;
         }
         if self.fit_in_a_line(1) { Ok(()) } else { Err(BadMetric::TooMany) }
+    }
+
+    /// What is checked only before a study is signed.
+    pub fn check_new(&self) -> Result<(), BadMetric> {
+        let taken = RESERVED_SINCE_0_5.into_iter().find(|&name| self.named.contains_key(name));
+        taken.map_or(Ok(()), |name| Err(BadMetric::Reserved(name.into())))
     }
 
     /// Whether so many sets of these figures keep to the limits together.

@@ -10,7 +10,7 @@ use rand_distr::StandardNormal;
 use serde_json::{Value, json};
 use wardround_model::{Evaluation, Figure, MetricKind, MetricTerms, Metrics, Pooling};
 
-use self::round::{CENSUS, Reports, Round, column, histogram, sum};
+use self::round::{CENSUS, Reports, Round, column, histogram, sum, with_modes};
 
 const TRAINING: Round = Round { exact: false, ..CENSUS };
 
@@ -87,6 +87,64 @@ fn a_flag_with_other_codes_than_0_and_1_hides_its_small_side_too() {
         let verdicts = [[1, 0, 0, 0], [1, 1, 1, 1], [2, 1, 1, 1]].map(is_shown);
         assert_eq!(verdicts, [false, false, true], "{rare} among {common}");
         assert!(common != 1.0 || !is_shown([40, 0, 0, 0]), "one site has every {rare}");
+    }
+}
+
+const SIZES: [usize; 5] = [311, 367, 419, 443, 481];
+
+/// The values of five sites, of which so many are `rare`.
+fn flag(cases: [usize; 5], rare: f64, usual: f64) -> Vec<Vec<f64>> {
+    cases
+        .into_iter()
+        .zip(SIZES)
+        .map(|(cases, size)| [vec![rare; cases], vec![usual; size - cases]].concat())
+        .collect()
+}
+
+#[test]
+fn a_few_records_or_those_of_two_sites_are_hidden_however_they_are_coded() {
+    let feature = MetricKind::Feature { range: [0.0, 1.0], bins: 0 };
+    let codes = [(0.0, 100.0), (1.0, 2.0), (-1.0, 1.0), (3.0, 9.0), (0.1, 0.9), (-999.0, 36.6), (250.0, 0.0)];
+    for (rare, usual) in codes.into_iter().flat_map(|(one, other)| [(one, other), (other, one)]) {
+        for (round, kind) in [(CENSUS, &MetricKind::Mean), (CENSUS, &feature), (TRAINING, &MetricKind::Mean)]
+        {
+            let is_shown = |cases| {
+                let values = flag(cases, rare, usual);
+                shown(round, with_modes(column(kind.clone(), &values), &values)).is_some()
+            };
+            let verdicts =
+                [[0, 0, 0, 1, 0], [0, 0, 0, 70, 0], [0, 70, 0, 70, 0], [0, 70, 70, 70, 0]].map(is_shown);
+            assert_eq!(verdicts, [false, false, false, true], "{rare} among {usual} in {kind}");
+            if round.exact {
+                let verdicts = [[1, 1, 0, 1, 1], [1; 5]].map(is_shown);
+                assert_eq!(verdicts, [false, true], "{rare} among {usual} in {kind}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_mean_that_comes_without_its_values_is_hidden_if_it_may_tell_of_a_few_records() {
+    for round in [CENSUS, TRAINING] {
+        for (rare, usual) in [(0.0, 100.0), (100.0, 0.0), (1.0, 2.0), (2.0, 1.0), (4.0, 3.0)] {
+            let is_shown =
+                |cases| shown(round, column(MetricKind::Mean, &flag(cases, rare, usual))).is_some();
+            let verdicts =
+                [[0, 0, 0, 1, 0], [0, 0, 0, 7, 0], [1, 1, 0, 1, 0], [0, 70, 70, 70, 0]].map(is_shown);
+            assert_eq!(verdicts, [false, false, false, true], "{rare} among {usual}");
+        }
+    }
+}
+
+/// A site's weight is its number of records, and is in the audit log. A total with a part in such fractions names the site.
+#[test]
+fn the_total_of_a_blurred_mean_of_whole_numbers_is_whole() {
+    let values = flag([9, 0, 12, 30, 7], 0.0, 100.0);
+    let alone = column(MetricKind::Mean, &values);
+    for reports in [alone.clone(), with_modes(alone, &values)] {
+        let Some(Figure::Mean { value, records }) = shown(TRAINING, reports) else { panic!("it is hidden") };
+        let total = value * records as f64;
+        assert!((total - total.round()).abs() < 1e-6 && (value - 97.13).abs() < 1.0, "{value} of {records}");
     }
 }
 

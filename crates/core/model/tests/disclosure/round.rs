@@ -71,8 +71,18 @@ pub fn column(kind: MetricKind, by_site: &[Vec<f64>]) -> Reports {
             let bin = |value: f64| (((value - low) / (high - low) * f64::from(bins)) as u32).min(bins - 1);
             values.iter().for_each(|&value| counts[bin(value) as usize] += 1);
         }
-        Measurement { records: values.len() as u64, value, variance, counts }
+        Measurement { records: values.len() as u64, value, variance, counts, modes: None }
     };
     let measurements = by_site.iter().map(measure).collect();
+    (kind, measurements)
+}
+
+/// The same as a trainer sends it that has the records' values, of which there are at most two.
+pub fn with_modes((kind, mut measurements): Reports, by_site: &[Vec<f64>]) -> Reports {
+    for (measurement, values) in measurements.iter_mut().zip(by_site) {
+        let mut values = values.clone();
+        values.sort_by(f64::total_cmp);
+        measurement.modes = Some(values.chunk_by(|a, b| a == b).map(|it| (it[0], it.len() as u64)).collect());
+    }
     (kind, measurements)
 }

@@ -324,7 +324,8 @@ fn quality(status: &Status) -> Option<String> {
     };
     let errors = Vec::from_iter(scores.iter().filter_map(error));
     if !errors.is_empty() {
-        text += &format!("\n         binning the scores moved {}", errors.join(" and "));
+        let blur = if provenance.is_some_and(|it| it.blurred) { " and blurring the counts" } else { "" };
+        text += &format!("\n         binning the scores{blur} moved {}", errors.join(" and "));
     }
     if provenance.is_some_and(|it| it.blurred) {
         text += "\n         the sites blur their counts, which moves each figure by about its sampling error";

@@ -75,6 +75,10 @@ impl<'a> Draft<'a> {
         let sides = sides.filter(|&side| rule.is_small(side));
         let mut small = Vec::from_iter(sides.map(|side| side.value as f64));
         if small.is_empty() {
+            let has_few_unusual = tally.unusual.sites > 0 && rule.is_small(tally.unusual);
+            small.extend(has_few_unusual.then_some(tally.unusual.value as f64));
+        }
+        if small.is_empty() {
             small.extend(total.map(|total| total.value));
         }
         let few_records = tally.records.filter(|&records| rule.is_few(records));
