@@ -47,6 +47,11 @@ pub enum ModelError {
          with the second; write the model again with this release's `wardround.save_model`"
     )]
     FalseTie { copy: String, original: String },
+    #[error(
+        "`{copy}` and `{original}` are one tied tensor, but the study's `trainable`, `frozen` and `local` treat them \
+         differently, so its versions would take them apart; sign a study whose patterns match both names or neither"
+    )]
+    SplitTie { copy: String, original: String },
     #[error(transparent)]
     Step(#[from] wardround_encoding::compact::Damaged),
 }

@@ -4,6 +4,7 @@
 //! If the charter's `blur` names the tensor, the site *blurs* it: it multiplies each value by a secret factor between 0 and
 //! 2. That adds noise of mean zero, which fills the gaps between the values. See `journal/blurring.md`.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use wardround_encoding::{Trained, few_valued_tensors};
@@ -11,6 +12,7 @@ use wardround_plan::Tensors;
 use zeroize::Zeroizing;
 
 use crate::limits::{matches, round_up};
+use crate::twins::{Twin, Twins};
 use crate::{Base, Change, Layout, Update, UpdateLimits};
 
 /// The charter's terms for tensors with few values.
@@ -55,19 +57,31 @@ const LARGEST_FACTOR: f64 = 2.0;
 const PIECE: usize = 4096;
 
 impl Blur<'_> {
-    /// Blurs the tensors of `update` that need it and allow it. All others stay exactly as they are.
+    /// Blurs the tensors of `update` that need it and allow it. Each one's [twins](crate::twins) get the same noise.
+    /// All others stay exactly as they are.
     ///
     /// `key` must be secret, and the same in every attempt at one version, or the noise could be averaged away.
     pub fn apply(self, base: &Base, update: &mut Update, key: &[u8; 32]) -> Blurred {
         let mut blurred = Blurred::default();
-        for index in base.few_valued_tensors(self.limits, update) {
-            let name = base.layout().tensors()[index].name.clone();
-            match (self.obstacle(base, update, index), &mut blurred.left) {
+        let name = |index: usize| base.layout().tensors()[index].name.clone();
+        for (index, twins) in self.groups(base, update) {
+            let reach = update.changes()[index].peak();
+            let members = || twins.iter().map(|twin| twin.tensor);
+            let own = self.obstacle(base, update, index, reach).map(|it| (index, it));
+            let obstacle =
+                own.or_else(|| members().find_map(|it| Some((it, self.obstacle(base, update, it, reach)?))));
+            match (obstacle, &mut blurred.left) {
                 (None, _) => {
-                    multiply(&mut update.changes_mut()[index], &name, key);
-                    blurred.tensors.push(name);
+                    let before = (!twins.is_empty()).then(|| update.changes()[index].clone());
+                    multiply(&mut update.changes_mut()[index], &name(index), key);
+                    before.inspect(|before| {
+                        twins.iter().for_each(|&twin| add_same_noise(update, index, before, twin))
+                    });
+                    blurred.tensors.extend([index].into_iter().chain(members()).map(name));
                 }
-                (Some(obstacle), None) => blurred.left = Some(FewValues { first: name, obstacle, others: 0 }),
+                (Some((index, obstacle)), None) => {
+                    blurred.left = Some(FewValues { first: name(index), obstacle, others: 0 })
+                }
                 (Some(_), Some(left)) => left.others += 1,
             }
         }
@@ -76,7 +90,7 @@ impl Blur<'_> {
 
     /// Whether the tensor with this index would be blurred if its values were few.
     pub fn covers(self, base: &Base, update: &Update, index: usize) -> bool {
-        self.obstacle(base, update, index).is_none()
+        self.obstacle(base, update, index, update.changes()[index].peak()).is_none()
     }
 
     /// A pattern that matches no tensor, which is most likely a misspelling.
@@ -85,9 +99,24 @@ impl Blur<'_> {
         self.patterns.iter().find(is_unused).cloned()
     }
 
-    fn obstacle(self, base: &Base, update: &Update, index: usize) -> Option<Obstacle> {
+    /// The tensors with few values, each with its twins. No tensor is in two groups.
+    fn groups(self, base: &Base, update: &Update) -> Vec<(usize, Vec<Twin>)> {
+        let (mut twins, mut seen, mut groups) = (Twins::new(base, update), BTreeSet::new(), Vec::new());
+        for index in base.few_valued_tensors(self.limits, update) {
+            if seen.insert(index) {
+                groups.push((
+                    index,
+                    twins.of(index).into_iter().filter(|twin| seen.insert(twin.tensor)).collect(),
+                ));
+            }
+        }
+        groups
+    }
+
+    /// `largest_step` is that of the tensor from which the noise is made, which may be this one's twin.
+    fn obstacle(self, base: &Base, update: &Update, index: usize, largest_step: f64) -> Option<Obstacle> {
         let tensor = &base.layout().tensors()[index];
-        let reach = LARGEST_FACTOR * update.changes()[index].peak();
+        let reach = update.changes()[index].peak() + (LARGEST_FACTOR - 1.0) * largest_step;
         // The step may have been rounded to float32.
         let is_whole = |(old, step): (f64, f64)| {
             (old + step - (old + step).round()).abs() <= f64::from(f32::EPSILON) * step.abs()
@@ -132,6 +161,23 @@ fn multiply(change: &mut Change, name: &str, key: &[u8; 32]) {
     }
 }
 
+/// Adds to a twin the noise that has turned `before` into the update of the tensor with this index.
+fn add_same_noise(update: &mut Update, index: usize, before: &Change, twin: Twin) {
+    let [after, other] =
+        update.changes_mut().get_disjoint_mut([index, twin.tensor]).expect("a twin is another tensor");
+    let value = |change: &Change, place: usize| match change {
+        Change::Float32(values) => f64::from(values[place]),
+        Change::Float64(values) => values[place],
+    };
+    let noise = |place| value(after, twin.place_in_other(place)) - value(before, twin.place_in_other(place));
+    match other {
+        Change::Float32(values) => {
+            (0..).zip(values).for_each(|(place, value)| *value = (f64::from(*value) + noise(place)) as f32)
+        }
+        Change::Float64(values) => (0..).zip(values).for_each(|(place, value)| *value += noise(place)),
+    }
+}
+
 impl Base {
     /// The tensors of `update`, which was trained on this model, that could be read from a sum because their values are few.
     ///
@@ -157,7 +203,11 @@ impl Base {
         agree.contains(&true)
     }
 
-    fn old_values_and_steps(&self, tensor: usize, update: &Update) -> impl Iterator<Item = (f64, f64)> {
+    pub(crate) fn old_values_and_steps(
+        &self,
+        tensor: usize,
+        update: &Update,
+    ) -> impl Iterator<Item = (f64, f64)> {
         let len = self.layout().tensors()[tensor].elements();
         (0..len).step_by(PIECE).flat_map(move |first| {
             let [mut old, mut steps] = [(); 2].map(|()| vec![0.0; PIECE.min(len - first)]);

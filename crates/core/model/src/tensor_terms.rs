@@ -63,6 +63,23 @@ impl TensorTerms {
         })
     }
 
+    /// Refuses a tie between tensors of different kinds, one of which could change while the other does not. No round may
+    /// train without this check.
+    pub fn check_ties(&self, layout: &Layout) -> Result<(), ModelError> {
+        let tensors = layout.tensors();
+        let is_split =
+            |&(copy, source): &(usize, usize)| self.kind_of(&tensors[copy]) != self.kind_of(&tensors[source]);
+        match layout.ties().find(is_split) {
+            Some((copy, source)) if tensors.iter().any(|tensor| self.is_averaged(tensor)) => {
+                Err(ModelError::SplitTie {
+                    copy: tensors[copy].name.clone(),
+                    original: tensors[source].name.clone(),
+                })
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub fn patterns(&self) -> impl Iterator<Item = &str> {
         self.trainable.iter().chain(&self.frozen).chain(&self.local).map(String::as_str)
     }

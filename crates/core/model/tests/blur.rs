@@ -112,7 +112,9 @@ fn the_noise_does_not_average_out_over_many_attempts() {
 #[test]
 fn the_noise_has_mean_zero_for_each_sign_and_differs_by_key_and_by_tensor() {
     let own = signs(STEP, 0);
-    let (both, _) = apply(&["*"], [own.clone(), own.clone()], 0);
+    let halved = Vec::from_iter(own.iter().map(|it| it / 2.0));
+    let (mut both, _) = apply(&["*"], [own.clone(), halved], 0);
+    both[LEN..].iter_mut().for_each(|it| *it *= 2.0);
     let noise_in =
         |sent: &[f32]| Vec::from_iter(sent.iter().zip(&own).map(|(sent, own)| (sent - own) / STEP));
     let mean_product = |a: &[f32], b: &[f32]| a.iter().zip(b).map(|(a, b)| a * b).sum::<f32>() / LEN as f32;
@@ -134,7 +136,7 @@ fn only_named_tensors_with_few_values_are_blurred_and_zeros_stay() {
     assert!(blurred.tensors == ["b"] && blurred.left.is_none());
     assert!(sent[..LEN] == ordinary && sent[LEN..][..100] == [0.0; 100]);
 
-    let (sent, blurred) = apply(&["b"], [sparse.clone(), sparse.clone()], 0);
+    let (sent, blurred) = apply(&["b"], [sparse.clone(), signs(STEP, 1)], 0);
     assert!(blurred.tensors == ["b"] && sent[..LEN] == sparse);
     assert!(blurred.left.unwrap().advice().contains(r#"blur = ["a"]"#));
 }
@@ -150,4 +152,67 @@ fn a_blurred_tensor_keeps_its_limit_and_one_without_room_for_that_is_not_blurred
 fn whole_numbers_are_never_blurred() {
     let (sent, blurred) = apply(&["*"], [signs(1.0, 0), vec![0.0; LEN]], 0);
     assert!(sent[..LEN] == signs(1.0, 0) && blurred.left.unwrap().advice().contains("an integer type"));
+}
+
+/// Blurs a model of two matrices, given the old and the new values of each, and returns what is sent as their new values.
+fn new_values_sent(
+    patterns: &[&str],
+    tensors: [([usize; 2], &[f32], &[f32]); 2],
+) -> ([Vec<f32>; 2], Blurred) {
+    let stored = ["a", "b"].into_iter().zip(tensors).map(|(name, (shape, old, _))| {
+        (Tensor::new(name, shape, DType::F32), Vec::from_iter(old.iter().flat_map(|it| it.to_le_bytes())))
+    });
+    let base = Base::from(Model::from_tensors(stored).unwrap());
+    let steps = tensors.map(|(_, old, new)| Change::Float32(plus(new, old, -1.0)));
+    let (mut update, patterns) =
+        (Update::from_iter(steps), Vec::from_iter(patterns.iter().map(|it| it.to_string())));
+    let blurred =
+        Blur { patterns: &patterns, limits: &UpdateLimits::uniform(1.0) }.apply(&base, &mut update, &[0; 32]);
+    let sent = update.to_flat();
+    ([0, 1].map(|it| plus(tensors[it].1, &sent[it * LEN..], 1.0)), blurred)
+}
+
+fn plus(values: &[f32], others: &[f32], times: f32) -> Vec<f32> {
+    values.iter().zip(others).map(|(value, other)| value + times * other).collect()
+}
+
+/// In every other site's update the two tensors cancel, so any difference in their noise is plain to see in the sum.
+#[test]
+fn tensors_that_the_trainer_moves_alike_get_the_same_noise() {
+    const SHAPE: [usize; 2] = [LEN / 100, 100];
+    let rng = &mut SmallRng::seed_from_u64(0);
+    let [old, other] =
+        [(); 2].map(|()| Vec::from_iter((0..LEN).map(|_| 0.02 * rng.sample::<f32, _>(StandardNormal))));
+    let mut steps = signs(STEP, 0);
+    steps[..LEN / 2].fill(0.0);
+    let new = plus(&old, &steps, 1.0);
+    let turned = |values: &[f32], [rows, columns]: [usize; 2]| {
+        Vec::from_iter((0..LEN).map(|place| values[place % rows * columns + place / rows]))
+    };
+    let assert_same_noise = |case: &str, [a, b]: [Vec<f32>; 2], b_before: &[f32]| {
+        let (ours, theirs) = (plus(&a, &new, -1.0), plus(&b, b_before, -1.0));
+        assert!(ours.iter().any(|noise| noise.abs() > STEP / 2.0), "{case}: nothing was blurred");
+        assert!(plus(&ours, &theirs, -1.0).iter().all(|gap| gap.abs() < 1e-7), "{case}");
+    };
+    let drifted = plus(&old, &other, 1e-4);
+    for (case, b_old, b_new) in [
+        ("copies", &old, &new),
+        ("copies that have drifted apart", &drifted, &new),
+        ("a target network", &other, &new),
+        ("equal steps", &other, &plus(&other, &steps, 1.0)),
+    ] {
+        assert_same_noise(
+            case,
+            new_values_sent(&["*"], [(SHAPE, &old, &new), (SHAPE, b_old, b_new)]).0,
+            b_new,
+        );
+    }
+    let other_way = [SHAPE[1], SHAPE[0]];
+    let transposed = (other_way, &turned(&old, SHAPE)[..], &turned(&new, SHAPE)[..]);
+    let ([a, b], _) = new_values_sent(&["*"], [(SHAPE, &old, &new), transposed]);
+    assert_same_noise("a transpose", [a, turned(&b, other_way)], &new);
+
+    let (sent, blurred) = new_values_sent(&["a"], [(SHAPE, &old, &new); 2]);
+    assert!(blurred.tensors.is_empty() && sent[0] == sent[1]);
+    assert!(blurred.left.unwrap().advice().contains(r#"blur = ["b"]"#));
 }

@@ -169,3 +169,27 @@ fn a_study_file_in_another_encoding_is_named() {
         assert!(StudyFile::load(file.path()).unwrap_err().to_string().contains(what), "{what}");
     }
 }
+
+#[test]
+fn a_tie_is_signed_only_if_both_its_names_are_of_one_kind() {
+    let folder = tempfile::tempdir().unwrap();
+    let plain = model(&["embedding", "head", "layer"]);
+    let tied = wardround_model::with_default_metadata(&plain, "wardround.tied", r#"{"head": "embedding"}"#);
+    fs::write(folder.path().join("tied"), tied.unwrap().unwrap()).unwrap();
+    for keys in [
+        "frozen = ['head']",
+        "frozen = ['embedding']",
+        "trainable = ['embedding', 'layer']",
+        "local = ['head']",
+        "local = ['head']\nfrozen = ['embedding']",
+    ] {
+        let error = first_model(folder.path(), "tied", keys).unwrap_err();
+        assert!(error.contains("`head` and `embedding` are one tied tensor"), "{keys}: {error}");
+        let file = StudyFile::load(&folder.path().join("study.toml")).unwrap();
+        assert!(file.define_as_signed(Time(0)).is_ok(), "an operator can still read a signed file");
+    }
+    for keys in ["", "frozen = ['head', 'embedding']", "local = ['head', 'embedding']", "frozen = ['layer']"]
+    {
+        assert!(first_model(folder.path(), "tied", keys).is_ok(), "{keys}");
+    }
+}

@@ -42,6 +42,22 @@ fn the_smallest_study_gets_its_defaults() {
 }
 
 #[test]
+fn some_terms_are_refused_only_before_they_are_signed() {
+    for (keys, hint) in [
+        ("[optimizer]\nname = 'FedYogi'\nbeta2 = 0.5", "at least 0.95"),
+        ("[optimizer]\nname = 'FedYogi'\n[amendable]\noptimizer.beta2 = [0.5, 0.999]", "at least 0.95"),
+        ("[metrics]\nprovenance = 'mean'", "`provenance` is a column"),
+        ("[metrics]\nby_site = 'sum'", "`by_site` is a column"),
+        ("[metrics]\nscored_version = 'sum'", "`scored_version` is a column"),
+    ] {
+        let (_folder, file) = load(&format!("{SMALLEST}{keys}"), 0.0);
+        let file = file.unwrap();
+        let error = file.define(Time(0)).unwrap_err().to_string();
+        assert!(error.contains(hint) && file.define_as_signed(Time(0)).is_ok(), "{keys}: {error}");
+    }
+}
+
+#[test]
 fn the_default_colluders_are_at_most_a_third_of_the_quorum() {
     assert_eq!(define(&SMALLEST.replace("invite = 12", "invite = 300"), 0.0).unwrap().charter.colluders, 2);
 }

@@ -39,6 +39,7 @@ pub async fn start(
     let check = move || {
         let header = file.header().map_err(unusable)?;
         tensors.check_types(header.layout()).map_err(|error| unusable(error.into()))?;
+        tensors.check_ties(header.layout()).map_err(|error| unusable(error.into()))?;
         check_file_sizes(bytes, &tensors.averaged_layout(header.layout())).map_err(bad_first_model)?;
         header.check_finite(&mut file).map_err(unusable)
     };

@@ -22,11 +22,15 @@ fn rig_with(dtype: DType, local: &[&str]) -> Rig {
     let adapter = (adapter.clone(), vec![0; adapter.byte_len()]);
     let zeros = |name, len| (Tensor::new(name, [len], DType::F32), vec![0; 4 * len]);
     let model = Model::from_tensors([adapter, zeros("base", BASE), zeros("own", 2)]);
+    rig_of(model.unwrap(), local)
+}
+
+fn rig_of(model: Model, local: &[&str]) -> Rig {
     let (frozen, local): (Vec<_>, _) =
         ["base", "own"].map(String::from).into_iter().partition(|it| !local.contains(&&**it));
     let mut tensors = TensorTerms { frozen, local, ..TensorTerms::default() };
     let mut play = Play::new();
-    play.model = tensors.arrange(model.unwrap());
+    play.model = tensors.arrange(model);
     let (bytes, layout) = (play.model.bytes().len() as u64, layout_digest(play.model.layout()));
     play.invitation.base = Version { number: 3, hash: Digest::of(play.model.bytes()), bytes };
     let fixed_part = fixed_part_digest(&tensors, play.model.bytes());
@@ -185,5 +189,17 @@ async fn a_signed_model_that_would_average_an_opaque_tensor_never_reaches_the_tr
     let mut rig = rig_with(DType::Opaque(Opaque::F4), &["own"]);
     rig.invite().await;
     rig.until(|state| withdrew(state, WithdrawalCause::CoordinatorMisbehaved)).await;
+    assert_eq!(rig.script.borrow().model, Digest::default());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_site_does_not_train_on_a_tie_with_one_frozen_name() {
+    let zeros = |name| (Tensor::new(name, [ADAPTER], DType::F32), vec![0; 4 * ADAPTER]);
+    let plain = Model::from_tensors(["adapter", "base", "own"].map(zeros)).unwrap();
+    let tied =
+        wardround_model::with_default_metadata(plain.bytes(), "wardround.tied", r#"{"base": "adapter"}"#);
+    let mut rig = rig_of(Model::parse(tied.unwrap().unwrap()).unwrap(), &["own"]);
+    rig.invite().await;
+    rig.until(|state| withdrew(state, WithdrawalCause::WrongShape)).await;
     assert_eq!(rig.script.borrow().model, Digest::default());
 }

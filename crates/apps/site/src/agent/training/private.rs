@@ -89,9 +89,13 @@ async fn update_or_zeros<F: Future<Output = Result<Trained, Failure>>>(
     cut_off: Instant,
 ) -> Result<Update, Stopped> {
     // The zeros are made first, so that making them does not show that the trainer failed.
-    let (round, zeros) = (task.round, Update::zeros(task.model.layout()));
+    let (round, layout) = (task.round, task.model.layout().clone());
+    let zeros = Update::zeros(&layout);
     let why = match timeout_at(cut_off, train(task)).await {
-        Ok(Ok(trained)) => return Ok(trained.update),
+        Ok(Ok(mut trained)) => {
+            layout.drop_copies(&mut trained.update);
+            return Ok(trained.update);
+        }
         // This follows from the charter and the number of patients, so no model can bring it about.
         Ok(Err(failure @ Failure::PatientsDoNotFit(_))) => return Err(Stopped::UnfitTrainer(failure)),
         Ok(Err(failure)) => failure.to_string(),

@@ -92,6 +92,7 @@ async fn train(trainer: &mut ChildTrainer, study: &Definition) -> Vec<Finding> {
         }
     };
     charter.tensors.take_local(&unfrozen, &mut trained.update);
+    first_model.layout().drop_copies(&mut trained.update);
     let within = charter.limits.check(first_model.layout(), &trained.update);
     charter.add_copies(&mut trained, &first_model, None, &[0; 32]);
     let mut update = trained.update;
