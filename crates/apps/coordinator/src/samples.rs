@@ -49,7 +49,7 @@ const WITHOUT_SAMPLES: &[&str] = &[
     "plan::size::PieceSize",
     "privacy::accounting::Rho",
     // The site's and the trainer's samples have these.
-    "model::metrics::evaluation::Measurement",
+    "model::metrics::measurement::Measurement",
     "secagg::secrets::Secrets",
 ];
 

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Change, Layout, Tensor, Update};
+use crate::{Layout, Tensor};
 
 /// The key in a file's metadata for a JSON object that gives each copy's name the name of its source.
 pub(crate) const TIES_KEY: &str = "wardround.tied";
@@ -27,18 +27,6 @@ pub(crate) fn note(tensors: &mut [Tensor], text: &str) -> Option<()> {
 }
 
 impl Layout {
-    /// Sets the update of each copy to zero, before a site encodes it. The step makes a copy from its source, so its own
-    /// update would only use up the clip, and show the nodes what noise the site added to either.
-    pub fn drop_copies(&self, update: &mut Update) {
-        for (copy, _) in self.ties() {
-            match update.changes_mut().get_mut(copy) {
-                Some(Change::Float32(values)) => values.fill(0.0),
-                Some(Change::Float64(values)) => values.fill(0.0),
-                None => {}
-            }
-        }
-    }
-
     /// The index of each copy, with that of its source.
     pub(crate) fn ties(&self) -> impl Iterator<Item = (usize, usize)> {
         let tensors = self.tensors().iter().enumerate();

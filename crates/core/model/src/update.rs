@@ -65,6 +65,20 @@ impl Update {
     }
 }
 
+impl Layout {
+    /// Sets the update of each copy of a tied tensor to zero, before a site encodes it. The step makes a copy from its source, so its own
+    /// update would only use up the clip, and show the nodes what noise the site added to either.
+    pub fn drop_copies(&self, update: &mut Update) {
+        for (copy, _) in self.ties() {
+            match update.changes_mut().get_mut(copy) {
+                Some(Change::Float32(values)) => values.fill(0.0),
+                Some(Change::Float64(values)) => values.fill(0.0),
+                None => {}
+            }
+        }
+    }
+}
+
 impl FromIterator<Change> for Update {
     fn from_iter<I: IntoIterator<Item = Change>>(changes: I) -> Self {
         Self(changes.into_iter().collect())

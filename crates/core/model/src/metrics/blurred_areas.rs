@@ -5,7 +5,7 @@
 //! The draws of all sites could conspire to move an area by a tenth however many sites there are, so a strict bound would be
 //! useless. This one is [`DEVIATIONS`] standard deviations, for sites that differ as much as the pooled scores allow.
 
-use super::scores::ByClass;
+use super::measurement::ByClass;
 
 const DEVIATIONS: f64 = 3.5;
 

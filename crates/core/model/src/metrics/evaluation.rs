@@ -3,12 +3,10 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use serde::{Deserialize, Serialize};
-
 use super::limbs::{COUNT_LIMIT, VALUE_LIMIT};
 use super::scores::{self, Scores};
 use super::terms::{HEAD_WORDS, MEAN_WORDS};
-use super::{MetricKind, MetricTerms};
+use super::{Measurement, MetricKind, MetricTerms};
 
 /// One site's measurements. They leave the site only inside the masked sum. The default has measured nothing.
 #[derive(Clone, Default, PartialEq)]
@@ -16,24 +14,6 @@ pub struct Evaluation {
     pub(super) loss: Option<Measurement>,
     pub(super) scores: Option<Scores>,
     pub(super) named: BTreeMap<String, Measurement>,
-}
-
-/// One site's figures for one named metric. Those that its kind does not have are ignored.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default)]
-pub struct Measurement {
-    /// The number of records behind a mean or a feature.
-    pub records: u64,
-    /// The sum, or the mean.
-    pub value: f64,
-    /// The mean of a feature's squared distances from its mean.
-    pub variance: f64,
-    /// A histogram, in row-major order.
-    pub counts: Vec<u64>,
-    /// The values behind a mean or a feature, each with its number of records, if there are at most two. Otherwise it has
-    /// the value of most records, if there is one. It is `None` if the trainer has not seen the records' values.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub modes: Option<Vec<(f64, u64)>>,
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]

@@ -8,6 +8,7 @@ mod blurred_areas;
 mod disclosure;
 mod evaluation;
 mod limbs;
+mod measurement;
 mod pooled;
 mod pooling;
 mod scores;
@@ -16,7 +17,8 @@ mod terms;
 mod unusual;
 mod words;
 
-pub use evaluation::{Evaluation, EvaluationError, Measurement};
+pub use evaluation::{Evaluation, EvaluationError};
+pub use measurement::Measurement;
 pub use pooled::{Figure, Metrics, Provenance, SiteMetrics, short};
 pub use pooling::Pooling;
 pub use terms::{BadMetric, Disclosure, MetricKind, MetricTerms};

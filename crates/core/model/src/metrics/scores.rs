@@ -6,6 +6,7 @@
 //! that many of its records share.
 
 use super::blur::resample;
+use super::measurement::ByClass;
 use super::tally::Part;
 use super::terms::CELL_WORDS;
 use super::{blurred_areas, limbs};
@@ -38,9 +39,6 @@ pub(super) struct Estimate {
     /// How much further the true figure can be, if the sites blurred their counts.
     pub blur: f64,
 }
-
-/// The positive records, and then the negative ones.
-pub(super) type ByClass<T> = [T; 2];
 
 #[derive(Clone, Copy, Default, PartialEq)]
 struct Bin {

@@ -39,8 +39,8 @@ impl Tally {
             let value = limbs::from_units(&total, UNIT_BITS);
             let mut adding_sites = *words.split_off_first()?;
             if let Some(records) = tally.records {
-                ([adding_sites, tally.sites_with_misses], tally.unusual) =
-                    unusual::read([adding_sites, *words.split_off_first()?], sites);
+                let (flags, value, sites) = unusual::read([adding_sites, *words.split_off_first()?], sites);
+                ([adding_sites, tally.sites_with_misses], tally.unusual) = (flags, Part { value, sites });
                 if let MetricKind::Feature { .. } = kind {
                     // In whole numbers this difference is exact, however small the spread is beside the mean.
                     let spread = limbs::read(words, SQUARES_WORDS)? * records - &total * &total;

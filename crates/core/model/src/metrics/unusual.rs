@@ -5,7 +5,6 @@
 //! hidden if they are a small count. That rule needs no codes.
 
 use super::blur::whole_total;
-use super::tally::Part;
 use super::{Measurement, MetricKind};
 
 /// A site counts up to this many, so that the sum of their counts tells the nodes little else.
@@ -36,14 +35,14 @@ pub(super) fn write(count: u64, flags: [u32; 2]) -> [u32; 2] {
     [flags[0] | is_constant << HALF, flags[1] | shortfall << HALF]
 }
 
-/// Splits the sum of so many sites' flags into the flags themselves, and the unusual records with the sites that have any.
-pub(super) fn read(words: [u32; 2], sites: u32) -> ([u32; 2], Part<u64>) {
+/// Splits the sum of so many sites' flags into the flags themselves, the unusual records, and the sites that have any.
+pub(super) fn read(words: [u32; 2], sites: u32) -> ([u32; 2], u64, u32) {
     let [constant_sites, shortfall] = words.map(|word| word >> HALF);
     let sites = sites.saturating_sub(constant_sites);
     let most = u64::from(sites) * MANY;
     // The shortfall of over 64 sites can wrap, but each of those has an unusual record.
     let value = if most >> HALF == 0 { most.saturating_sub(shortfall.into()) } else { most };
-    (words.map(|word| word % (1 << HALF)), Part { value, sites })
+    (words.map(|word| word % (1 << HALF)), value, sites)
 }
 
 /// The unusual records behind a mean that came without its values, if it can be a rate in percent. Otherwise [`MANY`].
