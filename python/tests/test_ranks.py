@@ -124,6 +124,23 @@ def test_a_figure_that_covers_only_part_of_the_site_is_left_out(
     assert advice in capfd.readouterr().err
 
 
+def test_shards_pool_ones_into_exactly_one_and_rounded_shares_into_an_exact_share(model):
+    script = """
+        for task in wardround.connect(samples=1, sharded=True):
+            task.report(ones=np.ones(task.settings["sizes"][rank]))
+            task.report(share=np.float32((100_001 + rank) / 300_007), records=300_007)
+            task.submit(moved(task))
+            barrier()
+    """
+    with ranks(script) as agent:
+        for sizes in [1, 4, 1], [2, 3, 1], [6, 3, 1], [7, 2, 1]:
+            agent.give(model, {"sizes": sizes}, metrics={"ones": "mean", "share": "mean"})
+            assert agent.receive()["measurement"]["value"] == 1
+            assert agent.receive()["measurement"]["value"] == 300_006 / 900_021
+            agent.update()
+        agent.finish()
+
+
 def test_a_child_of_rank_0_does_not_send_one_shards_figures_as_the_sites(model):
     script = """
         for task in wardround.connect(samples=1, sharded=True):

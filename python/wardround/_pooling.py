@@ -6,6 +6,7 @@ import logging
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
+from fractions import Fraction
 from typing import Any
 
 import numpy as np
@@ -86,7 +87,7 @@ def _pool_evaluation(parts: Sequence[Message]) -> Message:
     losses = [(part.fields["loss"], part.fields["records"]) for part in parts if part.fields["records"]]
     records = sum(count for _, count in losses)
     has_loss = records and all(loss is not None for loss, _ in losses)
-    loss = sum(loss * (count / records) for loss, count in losses) if has_loss else None
+    loss = _mean(losses) if has_loss else None
     fields = {"records": records, "loss": loss, "positives": len(positives), "negatives": len(negatives)}
     return Message("evaluation", (positives, negatives), parts[0].fields | fields)
 
@@ -100,7 +101,7 @@ def _pool_metric(parts: Sequence[Message]) -> Message:
         pooled["records"] = sum(shard["records"] for shard in shards)
         shares = np.array([shard["records"] for shard in shards]) / max(pooled["records"], 1)
         means = np.array([shard["value"] for shard in shards])
-        pooled["value"] = float(shares @ means)
+        pooled["value"] = _mean([(shard["value"], shard["records"]) for shard in shards])
         if all("modes" in shard for shard in shards):
             values, counts = np.reshape([it for shard in shards for it in shard["modes"]], (-1, 2)).T
             distinct, places = np.unique(values, return_inverse=True)
@@ -111,6 +112,21 @@ def _pool_metric(parts: Sequence[Message]) -> Message:
     elif "value" in shards[0]:
         pooled["value"] = sum(shard["value"] for shard in shards)
     return Message("metric", (), parts[0].fields | {"measurement": pooled})
+
+
+def _mean(shards: Sequence[tuple[float, int]]) -> float:
+    """The mean of means, each with its number of records. It is rounded only once.
+
+    The agent tells by a mean's last digits whether it is 1, or a share of records that it must blur or hide.
+    """
+
+    def total(mean: float, records: int) -> Fraction:
+        count = round(exact := Fraction(mean) * records)
+        is_share = 0 <= count <= records and mean in (count / records, float(np.float32(count / records)))
+        return Fraction(count) if is_share else exact
+
+    totals = [total(mean, records) for mean, records in shards if records]
+    return float(sum(totals) / max(sum(records for _, records in shards), 1))
 
 
 def _is_close(one: Any, other: Any) -> bool:
