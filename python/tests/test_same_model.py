@@ -108,7 +108,7 @@ def test_a_study_starts_from_the_last_version_of_one_that_was_stopped_in_mid_rou
 
 def test_the_sites_still_refuse_a_model_on_which_the_finished_study_opened_a_sum(piloted):
     """With negative zeros, the cluster does not recognize it."""
-    sign_second(piloted, {"w": -piloted.model(0)["w"].astype(np.float64)})
+    sign_second(piloted, {"w": -piloted.model(0)["w"]})
     piloted.attempt(START, check=True)
     piloted.start_agents(*piloted.sites[:3], options="--study second")
     wait_for(lambda: piloted.audit("withdrew"), "a withdrawal")
