@@ -10,6 +10,7 @@ from cluster import wait_for
 from known_issue import known_issue, promise
 from mishaps import within
 from scripted import SMALL_STEPS, error
+from test_open_copies import ONE_SENDS_SIGNS, start
 from test_outsiders import get
 
 
@@ -74,3 +75,11 @@ def test_a_study_that_blurs_goes_on_with_a_needed_site_whose_few_values_are_larg
     scripted.open('new["w"] += 0.75 * (np.sign if site == 0 else np.tanh)(draw(1000, site))')
     is_saved = scripted.saves(1, blur=["*"])
     promise(is_saved, f"the site withdrew as {[line['cause'] for line in scripted.audit('withdrew')]}")
+
+
+@known_issue("contested-tensor")
+def test_the_audit_log_does_not_name_the_one_honest_site_whose_tensor_has_few_values(scripted):
+    start(scripted, ONE_SENDS_SIGNS.replace("site == 0", "site == 0 and task.version"), [], 2)
+    wait_for(lambda: scripted.audit("withdrew") or scripted.status()["version"] == 2, "the second version")
+    named = {line["site"] for line in scripted.audit("withdrew") if line["cause"] == "few_values"}
+    promise(not named, f"it names {named}")
