@@ -829,6 +829,7 @@ components:
             site: {type: [string, "null"]}
             value: {type: number}
         patience_ran_out: {type: boolean}
+        keep_rule_suspended: {type: boolean}
         scoring: {description: All that is left is the round that scores the last version., type: boolean}
         retry_blocked: {type: boolean}
         retry_wait: {oneOf: [{$ref: "#/components/schemas/RetryWait"}, {type: "null"}]}

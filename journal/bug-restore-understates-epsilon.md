@@ -11,3 +11,6 @@
 **The cost.** None. The log cannot know of uploads that came after the backup, so for those only each hospital's own budget is exact.
 
 **An independent review** ran the first case nine times on real processes, with `--validate` on the restored nodes too, and the log verified each time. The test fails with the fix switched off.
+
+**The uploads after the backup.** The list of known bugs had what was left (K23): `status` and the `saved` lines went on counting from the backup, and so stated less than the sites had spent. The log cannot know that number. Each site keeps to the signed epsilon by its own record, so a restored study now states that bound, and `status` says why. `audit verify` expects the same. The test above checks it.
+The cost is that a restored study's figure says nothing about how much is left.

@@ -7,7 +7,7 @@ A revoked site could fetch them too, and its part of the audit log.
 
 **The fix.** Before a node sends a model to anyone, or the audit log to a site, it has a majority confirm that its copy is current, and checks the caller again. So no download begins after `roster revoke` has returned.
 We had planned to serve while in touch with a leader. That is cheaper, but a node that has just come back is in touch before it has caught up.
-A download that had begun before the revocation is not broken off.
+A download that had begun before the revocation went on at first. A later list of known bugs had that (K47), and the node now checks the reader again at each piece of a model or of the audit log. `test_a_revocation_breaks_off_a_download_that_has_begun` in [`test_outsiders.py`](../python/tests/test_outsiders.py) shows it.
 
 The runbook now says how to [take a model from a lone survivor's disk](../docs/runbook.md#take-a-model-from-a-lone-survivor). A cut-off node still [shows its status](bug-revoked-staff.md).
 

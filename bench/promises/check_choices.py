@@ -48,9 +48,14 @@ def _follow(check: "Check", trial: Trial) -> None:
     #: When each version became the best, with its figure.
     bests: list[tuple[float, int, float]] = []
     to_beat, misses, newest, kinds, scoring = math.inf, 0, 0, list[str](), dict[int, bool]()
+    panel, passed_over = set[str](), 0
     for line in (line for line in check.lines if line.get("study") == trial.name):
         kind, seq, has_run_out = line["kind"], line["seq"], misses >= trial.best["patience"]
-        if kind in ("saved", "scored") and (figure := _figure(check, trial, line)) is not None:
+        figure = _figure(check, trial, line) if kind in ("saved", "scored") else None
+        if figure is not None and "site" not in trial.best and set(line["sites"]) < panel and passed_over < 3:
+            passed_over += 1
+        elif figure is not None:
+            panel, passed_over = set(line["sites"]), 0
             if not bests or figure < bests[-1][2]:
                 bests.append((line["at"] / 1000, newest, figure))
             if kind == "saved":

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 
 from alliance import NODES, command
 from cluster import TIMEOUT_S, wait_for
-from mishaps import Mishaps
+from mishaps import Mishaps, flip_a_bit
 
 
 @contextlib.contextmanager
@@ -59,6 +59,15 @@ def test_a_backup_that_is_overtaken_leaves_the_later_one(mishaps):
     assert mishaps.processes["backup"].returncode == 0, mishaps.log("backup")
 
 
+def test_the_next_backup_removes_what_a_killed_one_has_left(mishaps):
+    mishaps.begin()
+    with stalled_backup(mishaps, at_version=0):
+        mishaps.end("backup")
+    mishaps.operate("cluster backup backup")
+    files = {path.name for path in (mishaps.folder / "backup").iterdir() if path.stat().st_size}
+    assert files - {"models"} == {"ledger", "audit.jsonl"}
+
+
 def test_under_a_rule_a_backup_gets_all_that_it_lists_and_holds_nothing_once_it_has_ended(mishaps):
     def kept() -> list[int]:
         return [it["version"] for it in mishaps.operate("model list") if not it["deleted"]]
@@ -80,10 +89,38 @@ def test_under_a_rule_a_backup_gets_all_that_it_lists_and_holds_nothing_once_it_
     shutil.rmtree(mishaps.folder / "backup")
     (mishaps.folder / "other").rename(mishaps.folder / "backup")
     mishaps.restore()
-    assert kept() == [5, 6]
+    assert kept() == [5, 6] and mishaps.status()["keep_rule_suspended"]
     mishaps.operate("study keep rule.json")
+    assert not mishaps.status()["keep_rule_suspended"]
     mishaps.write("audit.jsonl", mishaps.attempt("audit export --kit operator", check=True).stdout)
     mishaps.run("audit verify audit.jsonl --kit operator")
+
+
+def test_the_loss_of_a_finished_studys_optimizer_state_costs_no_backup(mishaps):
+    mishaps.begin(optimizer={"name": "FedAdam"})
+    mishaps.advance(1)
+    mishaps.operate("study stop")
+    mishaps.operate("cluster backup backup")
+    (state,) = (mishaps.folder / "backup").glob("optimizer-*")
+    copies = [mishaps.folder / f"data-{it}/models" / state.name.removeprefix("optimizer-") for it in NODES]
+    wait_for(lambda: all(copy.exists() for copy in copies), "every node to have the state")
+    mishaps.end(*(f"node-{node}" for node in NODES))
+    for copy in copies:
+        flip_a_bit(copy)
+    mishaps.start_nodes()
+    mishaps.operate("cluster wait")
+    mishaps.operate("cluster backup backup")
+    assert restored_version(mishaps) == 1
+
+    flip_a_bit(state)
+    assert "optimizer state" in mishaps.attempt("cluster backup backup --kit operator --timeout 300s").stderr
+    mishaps.lose(*NODES)
+    line = "cluster restore backup --kit node-1"
+    assert "--skip-damaged-versions" in mishaps.attempt(f"{line} --data unasked").stderr
+    mishaps.run(f"{line} --data data-1 --skip-damaged-versions")
+    mishaps.start_nodes()
+    mishaps.operate("cluster wait")
+    mishaps.operate("cluster backup new")
 
 
 def test_no_backup_is_written_into_a_nodes_data_folder(mishaps):

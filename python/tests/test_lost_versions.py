@@ -76,6 +76,14 @@ def test_a_study_does_not_go_back_to_a_version_that_no_node_has(mishaps):
     assert mishaps.status()["version"] == 2
 
 
+def test_a_study_starts_although_the_last_model_of_another_is_lost(mishaps):
+    mishaps.begin()
+    mishaps.advance(1)
+    mishaps.operate("study stop")
+    damage_every_copy(mishaps, 1)
+    mishaps.start_study(parameters=7, name="next")
+
+
 def test_a_backup_is_restored_although_an_old_version_has_rotted_in_it(mishaps):
     mishaps.begin()
     mishaps.advance(2)

@@ -82,3 +82,21 @@ def test_a_stranger_that_keeps_calling_soon_stops_adding_audit_lines(mishaps):
     lines = mishaps.audit("refused")
     assert 0 < len(lines) <= 64 + 1 + (time.monotonic() - began) / 300
     assert sum(line["count"] for line in lines) >= refusals > 0
+
+
+def test_a_revocation_breaks_off_a_download_that_has_begun(mishaps):
+    mishaps.start_nodes()
+    mishaps.operate("cluster wait")
+    mishaps.start_study(parameters=12_000_000)
+    mishaps.run("alliance issue reader reader --root root --out reader")
+    mishaps.operate("model get --out model --replica 1")
+    connection = mishaps.connect("reader", 1)
+    connection.sendall(b"GET /v1/model?version=0 HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n")
+    first = connection.recv(1 << 16)
+    assert first.startswith(b"HTTP/1.1 200")
+    mishaps.operate("roster revoke reader --role reader --replica 1")
+    received = len(first)
+    with contextlib.closing(connection), contextlib.suppress(SSL.Error):
+        while piece := connection.recv(1 << 16):
+            received += len(piece)
+    assert received < (mishaps.folder / "model").stat().st_size

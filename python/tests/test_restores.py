@@ -207,6 +207,8 @@ def test_the_log_of_a_private_study_verifies_after_a_backup_from_the_middle_of_a
     mishaps.restore()
     mishaps.waive()
     mishaps.advance_after_restore(1)
+    # The log cannot know how many uploads it has lost.
+    assert mishaps.status()["privacy"]["epsilon_spent"] == mishaps.audit("saved")[-1]["epsilon_spent"] == 50
     mishaps.write(
         "audit.jsonl", mishaps.attempt("audit export --kit operator --timeout 300s", check=True).stdout
     )

@@ -50,6 +50,13 @@ impl Calibration {
         self.training_forecast.as_ref().unwrap_or(&self.forecast).plan.clipping
     }
 
+    /// Keeps only the clipping. The rest takes up to 58 bytes for each tensor, and a round can learn it again.
+    pub fn forget_sizes(&mut self) {
+        for forecast in [&mut self.forecast].into_iter().chain(&mut self.training_forecast) {
+            *forecast = Forecast::with_clipping(forecast.plan.clipping);
+        }
+    }
+
     /// Puts the forecast in place that a round of this kind needs.
     pub fn prepare_round(&mut self, is_scoring: bool) {
         if is_scoring {

@@ -1,9 +1,10 @@
 //! The pooled figures of a study's versions: the latest, which version is the best, and for how long none has been better.
 
 use serde::{Deserialize, Serialize};
+use wardround_identity::Name;
 use wardround_model::Metrics;
 use wardround_protocol::release::Format;
-use wardround_protocol::{Best, BestRule, Charter, Patience};
+use wardround_protocol::{Best, BestRule, Charter, Panel, Patience};
 
 use crate::format_8::Since9;
 use crate::import;
@@ -18,6 +19,15 @@ pub(crate) struct Scores {
     scored: Option<u64>,
     /// Every figure with its version, so that the best of those that are kept can be found when a study goes back.
     figures: Since9<Vec<(u64, f64)>>,
+    panel: Since9<Panel>,
+}
+
+/// What a round's sites have reported of the version that they received.
+pub(crate) struct Evaluation<'a> {
+    pub version: u64,
+    pub metrics: Option<Metrics>,
+    /// The sites that the round has counted.
+    pub sites: &'a [Name],
 }
 
 impl Scores {
@@ -43,17 +53,17 @@ impl Scores {
         self.scored == Some(version)
     }
 
-    /// Takes the figures of a round that trained on this version.
-    pub fn note_training_round(&mut self, version: u64, metrics: Option<Metrics>, charter: &Charter) {
-        if let (Some(figure), Some(rule)) = (self.rank(version, metrics, charter), &charter.best) {
+    /// Takes the figures of a round that has trained on their version.
+    pub fn note_training_round(&mut self, evaluation: Evaluation, charter: &Charter, format: Format) {
+        if let (Some(figure), Some(rule)) = (self.rank(evaluation, charter, format), &charter.best) {
             self.patience.note(rule, figure);
         }
     }
 
-    /// Takes the figures of a round that only scored this version.
-    pub fn note_scoring_round(&mut self, version: u64, metrics: Option<Metrics>, charter: &Charter) {
-        self.scored = Some(version);
-        self.rank(version, metrics, charter);
+    /// Takes the figures of a round that has only scored their version.
+    pub fn note_scoring_round(&mut self, evaluation: Evaluation, charter: &Charter, format: Format) {
+        self.scored = Some(evaluation.version);
+        self.rank(evaluation, charter, format);
     }
 
     /// A study that goes on after its end waits afresh. One false figure could otherwise end it again and again.
@@ -69,12 +79,12 @@ impl Scores {
         charter: &Charter,
         format: Format,
     ) {
-        let Self { mut bests, mut figures, .. } = std::mem::take(self);
+        let Self { mut bests, mut figures, panel, .. } = std::mem::take(self);
         bests.retain(|&(it, _)| it <= version);
         let is_best_lost = bests.last().is_some_and(|&(best, _)| is_deleted(best));
         bests.retain(|&(it, _)| !is_deleted(it));
         figures.retain(|&(it, _)| it <= version && !is_deleted(it));
-        (self.bests, self.figures) = (bests, figures);
+        (self.bests, self.figures, self.panel) = (bests, figures, panel);
         if let Some(rule) = charter.best.as_ref().filter(|_| is_best_lost && !format.is_8()) {
             self.rank_again(rule);
         }
@@ -91,10 +101,12 @@ impl Scores {
     }
 
     /// Returns the version's figure, if it has one.
-    fn rank(&mut self, version: u64, metrics: Option<Metrics>, charter: &Charter) -> Option<f64> {
+    fn rank(&mut self, evaluation: Evaluation, charter: &Charter, format: Format) -> Option<f64> {
+        let Evaluation { version, metrics, sites } = evaluation;
         self.latest = metrics;
-        let rule = charter.best.as_ref()?;
-        let figure = rule.figure(self.latest.as_ref()?)?;
+        let (rule, metrics) = charter.best.as_ref().zip(self.latest.as_ref())?;
+        let figure =
+            if format.is_8() { rule.figure(metrics) } else { self.panel.figure(rule, metrics, sites) }?;
         self.figures.push((version, figure));
         self.compare(version, figure, rule);
         Some(figure)

@@ -81,6 +81,11 @@ impl Studies {
         self.all.get_mut(*self.indices.get(&digest)?)
     }
 
+    /// Shrinks the finished studies. A study is not shrunk as soon as it ends, since that is when it is likeliest to be amended.
+    pub(crate) fn put_finished_away(&mut self) {
+        self.iter_mut().filter(|study| study.is_finished()).for_each(Study::put_away);
+    }
+
     pub(crate) fn add(&mut self, study: Study) {
         self.indices.insert(study.digest, self.all.len());
         self.all.push(study);

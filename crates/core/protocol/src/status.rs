@@ -74,6 +74,9 @@ pub struct Status {
     /// Whether the study has stopped training because that figure no longer improved.
     #[serde(default)]
     pub patience_ran_out: bool,
+    /// Whether the root's rule for deleting versions waits to be given again, because the cluster was restored.
+    #[serde(default)]
+    pub keep_rule_suspended: bool,
     /// Whether all that is left is the round that scores the last version.
     #[serde(default)]
     pub scoring: bool,
@@ -159,7 +162,7 @@ pub struct PrivacySpent {
     pub terms: Privacy,
     /// The most rounds in which one site's upload was accepted.
     pub most_uploads: u64,
-    /// What that site has spent.
+    /// What that site has spent. After a restore from a backup, it is all that any site may spend.
     pub epsilon_spent: f64,
 }
 
@@ -167,6 +170,11 @@ impl PrivacySpent {
     pub fn after(terms: Privacy, most_uploads: u64) -> Self {
         let rounded_up = (terms.epsilon_after(most_uploads) * 1e4).ceil() / 1e4;
         Self { terms, most_uploads, epsilon_spent: rounded_up.min(terms.epsilon) }
+    }
+
+    /// For a log that may lack uploads. Each site still keeps to the signed epsilon, by its own record.
+    pub fn at_most(terms: Privacy, most_uploads: u64) -> Self {
+        Self { terms, most_uploads, epsilon_spent: terms.epsilon }
     }
 }
 

@@ -10,7 +10,7 @@ use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use wardround_identity::Digest;
+use wardround_identity::{Digest, Membership};
 use wardround_ledger::Study;
 use wardround_protocol::Version;
 
@@ -18,7 +18,7 @@ use super::cluster::unreadable;
 use super::failure::{Failure, Reply};
 use super::heartbeats::Heartbeats;
 use crate::files::Files;
-use crate::log::LogView;
+use crate::log::{Log, LogView};
 use crate::study_queues::StudyQueues;
 use crate::throttle::Throttle;
 use crate::upkeep::archive::Archive;
@@ -88,6 +88,13 @@ impl Downloads {
             }
         }))
     }
+}
+
+/// Breaks a long answer off once the roster has shut its reader out.
+pub fn while_in_good_standing(log: Arc<Log>, reader: Membership, body: Body) -> Body {
+    Body::from_stream(body.into_data_stream().map(move |piece| {
+        log.ledger().roster().check(&reader, log.now()).map_err(axum::Error::new).and(piece)
+    }))
 }
 
 fn respond(len: u64, body: Body) -> Response {

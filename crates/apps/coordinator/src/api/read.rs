@@ -17,7 +17,7 @@ use wardround_protocol::{
 };
 
 use super::call::Call;
-use super::download::Downloads;
+use super::download::{Downloads, while_in_good_standing};
 use super::failure::{Failure, Reply};
 use super::heartbeats::Heartbeats;
 use crate::monitor::Monitor;
@@ -28,7 +28,7 @@ pub async fn model(
     heartbeats: Heartbeats,
     call: Call,
 ) -> Reply<Response> {
-    call.member(may_read_models).await?;
+    let reader = call.member(may_read_models).await?;
     let ModelQuery { version, compact, offset } = call.query().await?;
     if is_planted(Bug::ModelServedBeforeSaved) {
         let is_next = |open: &&Round| open.invitation().base.number + 1 == version;
@@ -45,11 +45,12 @@ pub async fn model(
     if call.log.ledger().studies().get(study).is_some_and(|study| study.versions().is_deleted(version)) {
         return Err(Failure::Rejected(Rejection::Deleted(version).to_string()));
     }
-    if compact {
-        downloads.send_compact_step(study, saved, offset).await
+    let response = if compact {
+        downloads.send_compact_step(study, saved, offset).await?
     } else {
-        downloads.send(study, saved, offset, heartbeats).await
-    }
+        downloads.send(study, saved, offset, heartbeats).await?
+    };
+    Ok(response.map(|body| while_in_good_standing(call.log.clone(), reader, body)))
 }
 
 pub async fn version(call: Call) -> Reply<Json<Option<Version>>> {

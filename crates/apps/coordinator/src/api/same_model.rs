@@ -1,13 +1,13 @@
 //! Rejects an operator's request that would have two studies train on the same values, even in different files.
 //!
-//! All versions of a study have the same header. So a model's values are hashed under the header of another study's newest
-//! file, and that hash is the one that the other study would know the model by. Named sums are part of a version's file
+//! All versions of a study have the same header. So a model's values are hashed under the header of one of another study's
+//! files, and that hash is the one that the other study would know the model by. Named sums are part of a version's file
 //! and cannot be guessed, so the versions of a study that has those are read as well.
 
 use std::fmt::Display;
 
 use wardround_identity::{Digest, Name};
-use wardround_ledger::Rejection;
+use wardround_ledger::{Rejection, Versions};
 use wardround_net::blocking;
 use wardround_protocol::{Charter, Steering};
 
@@ -15,6 +15,8 @@ use super::call::Call;
 use super::failure::{Failure, Reply};
 use super::heartbeats::Heartbeats;
 use crate::files::{Files, ModelFile, Unusable};
+
+const MOST_VERSIONS_TRIED: usize = 16;
 
 /// Checks an act that would have a study go on from a model which it has not trained on.
 pub async fn check_act(
@@ -44,11 +46,11 @@ pub async fn check_act(
 
 /// Checks that the study of this charter may train on this model.
 pub async fn check(call: &Call, files: &Files, charter: &Charter, mut ours: ModelFile) -> Reply<()> {
-    for (other, newest) in others(call, charter) {
-        let mut theirs = open(files, newest).await?;
+    for (other, kept) in others(call, charter) {
+        let (model, mut theirs) = open_any(files, &other, kept).await?;
         let their_hash;
         (their_hash, ours) = blocking(move || (hash_with_values(&mut theirs, &mut ours), ours)).await;
-        let Some(hash) = their_hash.map_err(|error| cannot_compare(newest, error))? else { continue };
+        let Some(hash) = their_hash.map_err(|error| cannot_compare(model, error))? else { continue };
         let trains_on_it =
             call.log.ledger().studies().named(&other).is_some_and(|study| study.trains_on(hash));
         if trains_on_it || is_among(files, versions_with_sums(call, &other), &ours).await? {
@@ -85,16 +87,33 @@ async fn is_among(files: &Files, versions: Vec<Digest>, ours: &ModelFile) -> Rep
     Ok(false)
 }
 
-/// Each study that must have other models, with the hash of its newest version, which is never archived. If that was deleted,
+/// Each study that must have other models, with the hashes of its latest versions that the nodes keep. If all were deleted,
 /// only the sites can still compare values, and the ledger compares hashes.
-fn others(call: &Call, charter: &Charter) -> Vec<(Name, Digest)> {
+fn others(call: &Call, charter: &Charter) -> Vec<(Name, Vec<Digest>)> {
+    let kept = |versions: &Versions| {
+        let kept = versions.iter().rev().filter(|version| versions.is_on_nodes(version.number));
+        kept.map(|version| version.hash).take(MOST_VERSIONS_TRIED).collect()
+    };
     let ledger = call.log.ledger();
     ledger
         .studies()
         .kept_apart_from(charter)
         .filter(|study| !study.versions().is_erased())
-        .map(|study| (study.name().clone(), study.newest().hash))
+        .map(|study| (study.name().clone(), kept(study.versions())))
         .collect()
+}
+
+/// Any version has the study's header, so the loss of its newest holds up no other study.
+async fn open_any(files: &Files, study: &Name, models: Vec<Digest>) -> Reply<(Digest, ModelFile)> {
+    for hash in models {
+        if let Ok(file) = files.model_file(hash).await {
+            return Ok((hash, file));
+        }
+    }
+    Err(Failure::Unavailable(format!(
+        "it cannot read the last models of the study {study} to compare them with this one. If they are lost for good, \
+         stop that study, and delete it with `wardround study sign-delete --all`"
+    )))
 }
 
 async fn open(files: &Files, hash: Digest) -> Reply<ModelFile> {

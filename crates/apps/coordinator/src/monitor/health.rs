@@ -104,6 +104,7 @@ impl Monitor {
             spoiled: study.and_then(Study::spoiled),
             target_reached_by: study.and_then(|study| study.target_reached_by()),
             best: study.and_then(Study::best),
+            keep_rule_suspended: study.is_some_and(|study| study.versions().is_rule_suspended()),
             patience_ran_out: study.is_some_and(Study::has_patience_run_out),
             scoring: study.is_some_and(Study::is_scoring),
             metrics: study.and_then(|study| study.metrics().cloned()),

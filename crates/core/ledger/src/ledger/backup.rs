@@ -77,6 +77,18 @@ impl Backup {
 }
 
 impl Ledger {
+    /// Lets a ledger that has just been [restored](Backup::restore) do without a state that its backup has lost.
+    pub fn forget_optimizer_state(&mut self, hash: Digest) {
+        self.studies.iter_mut().for_each(|study| study.forget_optimizer_state(hash));
+    }
+
+    /// Agents ignore a list of nodes unless its revision is higher than any that they have seen, and the lost cluster's may
+    /// have got anywhere. So a restored cluster counts on from its time of forming, in milliseconds.
+    pub(super) fn skip_lost_revisions(&mut self) {
+        let revision = &mut self.nodes.cluster_config.revision;
+        *revision = revision.saturating_add(self.restored_at.map_or(0, |at| at.0));
+    }
+
     /// Records when a restored cluster formed. One backup can be restored twice, to the same state, and this time tells
     /// the two apart for the root's waiver.
     pub(super) fn note_restored_cluster_formed(&mut self, audit: &mut Audit) {
@@ -84,6 +96,9 @@ impl Ledger {
             study.note_restored_cluster_formed(audit.at);
         }
         self.restored_at = Some(audit.at);
+        if !audit.format.is_8() {
+            self.skip_lost_revisions();
+        }
         audit.record(AllianceEvent::RestoredClusterFormed);
         self.set_origin(audit);
     }

@@ -23,5 +23,7 @@ impl Ledger {
     /// Gives each [`Since9`](crate::format_8::Since9) field its value.
     fn begin_format_9(&mut self, authority: &Authority, audit: &mut Audit) {
         self.in_each_study(authority, audit, Study::begin_format_9);
+        self.skip_lost_revisions();
+        self.studies.put_finished_away();
     }
 }

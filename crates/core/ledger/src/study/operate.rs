@@ -155,8 +155,9 @@ impl Study {
             return Err(Rejection::WaiverForAnotherRestore);
         }
         let ends_a_restore = waiver.after_backup.and(self.opened_sums.restored_at()).is_some();
+        // A deleted study can never go on, so there is nothing to waive, and no model to give a new number.
         if self.versions.is_erased() && !audit.format.is_8() {
-            return Err(Rejection::Deleted(self.newest().number));
+            return Ok(());
         }
         if ends_a_restore && self.newest().step() >= LAST_STEP_AFTER_A_RESTORE {
             return Err(Rejection::BeyondLimits(format!(

@@ -9,6 +9,7 @@ use wardround_protocol::{AbortReason, Event, Invitation, Refusal, SiteMessage, S
 
 use super::Study;
 use crate::audit::Audit;
+use crate::scores::Evaluation;
 use crate::setup::Checks;
 use crate::shared::Shared;
 use crate::{Batch, BootId, Deadline, Decision, Finding, Inquiry, NewVersion, Outcome, Round, ShareCheck};
@@ -274,18 +275,18 @@ impl Study {
             version: new.version.number,
             hash: new.version.hash,
             parent: parent.hash,
-            sites,
+            sites: sites.clone(),
             weight_cap: self.weight_cap(),
             clipped_sites: new.clipped_sites,
             clip_norm: new.clip_norm,
             zeroed_variances: (new.zeroed_variances > 0).then_some(new.zeroed_variances),
             metrics: new.metrics.clone(),
-            epsilon_spent: self.privacy_spent().map(|spent| spent.epsilon_spent),
+            epsilon_spent: self.privacy_spent_in(audit.format).map(|spent| spent.epsilon_spent),
         });
         self.versions.add(new.version, new.optimizer_state, new.compact_step, kept);
         self.calibration.note_saved(&new);
         self.calibration.go_on_with(self.opened_sums.note_saved(new.forecast));
-        self.note_figures(parent.number, new.metrics, audit);
+        self.note_figures(Evaluation { version: parent.number, metrics: new.metrics, sites: &sites }, audit);
         if !audit.format.is_8() {
             self.versions.end_recall();
         }
@@ -294,12 +295,12 @@ impl Study {
         self.after_round(shared)
     }
 
-    /// Takes the figures of the round that has just saved the newest version. They describe its `parent`.
-    fn note_figures(&mut self, parent: u64, metrics: Option<Metrics>, audit: &mut Audit) {
-        if let Some(metrics) = &metrics {
-            self.course.compare_with_target(parent, metrics, audit);
+    /// Takes the figures of the round that has just saved the newest version. They describe its parent.
+    fn note_figures(&mut self, evaluation: Evaluation, audit: &mut Audit) {
+        if let Some(metrics) = &evaluation.metrics {
+            self.course.compare_with_target(evaluation.version, metrics, audit);
         }
-        self.scores.note_training_round(parent, metrics, &self.charter.body);
+        self.scores.note_training_round(evaluation, &self.charter.body, audit.format);
         if self.has_patience_run_out() {
             audit.record(Event::PatienceRanOut { version: self.newest().number });
         }
@@ -310,8 +311,9 @@ impl Study {
         let Some(sites) = sites.filter(|_| self.is_scoring()) else { return Outcome::NoOp };
         self.rounds.end_in_success(&sites, shared);
         let (round, version) = (self.rounds.last(), self.newest().number);
-        shared.audit.record(Event::Scored { round, version, sites, metrics: metrics.clone() });
-        self.scores.note_scoring_round(version, metrics, &self.charter.body);
+        shared.audit.record(Event::Scored { round, version, sites: sites.clone(), metrics: metrics.clone() });
+        let evaluation = Evaluation { version, metrics, sites: &sites };
+        self.scores.note_scoring_round(evaluation, &self.charter.body, shared.audit.format);
         self.between_rounds(shared.audit);
         self.after_round(shared)
     }

@@ -1,6 +1,6 @@
 //! How a study goes on from a backup or from an earlier release, without using a number twice.
 
-use wardround_identity::Time;
+use wardround_identity::{Digest, Time};
 use wardround_protocol::Event;
 use wardround_protocol::numbering::version_after_restore;
 
@@ -60,6 +60,11 @@ impl Study {
         self.versions.end_backup(id);
     }
 
+    /// Drops what only serves the next round, and takes much room in every snapshot.
+    pub(crate) fn put_away(&mut self) {
+        self.calibration.forget_sizes();
+    }
+
     /// Drops what no backup holds, and returns the number of the round that was under way. That round and the open
     /// inquests are left out because they hold shares, and what came of shares.
     pub(crate) fn strip_for_backup(&mut self) -> Option<u64> {
@@ -82,6 +87,10 @@ impl Study {
         }
         self.opened_sums.note_cluster_restored(audit.at);
         self.rounds.skip_for_restore();
+    }
+
+    pub(crate) fn forget_optimizer_state(&mut self, hash: Digest) {
+        self.versions.forget_optimizer_state(hash);
     }
 
     /// The restored cluster has formed at this time, which the root's waiver must name.

@@ -149,6 +149,11 @@ impl Versions {
         self.archived.end_recall();
     }
 
+    /// The optimizer then starts from rest.
+    pub(crate) fn forget_optimizer_state(&mut self, hash: Digest) {
+        self.optimizer_state.take_if(|own| *own == hash);
+    }
+
     /// Drops the files that no backup holds.
     pub(crate) fn strip_for_backup(&mut self) {
         self.compact_step = None;

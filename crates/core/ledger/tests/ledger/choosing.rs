@@ -143,6 +143,33 @@ fn going_back_starts_a_study_again_that_its_patience_has_ended() {
 }
 
 #[test]
+fn a_round_that_lacks_a_site_neither_chooses_the_best_version_nor_uses_up_the_patience() {
+    let save_with = |rig: &mut Rig, sites, figure| {
+        rig.seal_with(0..sites);
+        save(rig, Some(loss(figure)));
+    };
+    let mut rig = with_patience(100);
+    for (sites, figure) in [(5, 5.0), (4, 1.0), (5, 4.0), (5, 3.0), (4, 0.9), (4, 0.8), (4, 0.7)] {
+        save_with(&mut rig, sites, figure);
+    }
+    assert_eq!((best(&rig), study(&rig).has_patience_run_out()), (3, false));
+    // By now the site seems to have left for good.
+    save_with(&mut rig, 4, 0.6);
+    assert_eq!(best(&rig), 7);
+}
+
+#[test]
+#[should_panic(expected = "known issue: best-of-other-sites")]
+fn a_long_absence_of_one_site_does_not_choose_the_best_version() {
+    let mut rig = under_rule(Rig::signed, None, 100);
+    for (sites, figure) in [(5, 5.0), (4, 1.0), (4, 1.0), (4, 1.0), (4, 1.0), (5, 2.0)] {
+        rig.seal_with(0..sites);
+        save(&mut rig, Some(loss(figure)));
+    }
+    assert!(best(&rig) == 5, "known issue: best-of-other-sites: version {} is the best", best(&rig));
+}
+
+#[test]
 fn a_target_that_the_last_round_reaches_does_not_hold_up_the_scoring() {
     let mut rig = with_patience(1);
     amend(&mut rig, |settings| settings.target = Target { loss_millionths: Some(1), ..Target::default() });
@@ -195,7 +222,7 @@ fn best(rig: &Rig) -> u64 {
     study(rig).best().unwrap().version
 }
 
-fn loss(loss: f64) -> Metrics {
+pub fn loss(loss: f64) -> Metrics {
     let provenance =
         Provenance { counted_sites: 4, sites: [("loss".into(), 4)].into(), ..Provenance::default() };
     Metrics { loss: Some(loss), provenance: Some(provenance), ..Metrics::default() }

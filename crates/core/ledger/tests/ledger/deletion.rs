@@ -129,11 +129,8 @@ fn no_waiver_gives_a_deleted_study_a_version() {
         let backup = Backup::of(&rig.ledger);
         restore(&mut rig, &backup);
         let waiver = RetryWaiver { after_backup: Some(rig.now), ..rig.waiver(&[]).body };
-        let outcome = rig.steer(Steering::AllowRetry(root().sign(waiver)));
-        assert_eq!(
-            outcome,
-            if is_format_8 { Outcome::Done } else { Outcome::Rejected(Rejection::Deleted(0)) }
-        );
+        assert_eq!(rig.steer(Steering::AllowRetry(root().sign(waiver))), Outcome::Done);
+        assert_eq!(rig.version() > 0, is_format_8);
         rig.apply(Command::Upgrade);
         assert_eq!(kept(&rig), [0; 0]);
     }

@@ -7,7 +7,7 @@ use wardround_fixtures::CurrentStudy;
 use wardround_identity::codec;
 use wardround_ledger::{Backup, Command, Outcome};
 use wardround_protocol::release::formats;
-use wardround_protocol::{Event, Stage, Steering, Version};
+use wardround_protocol::{Event, Operation, Stage, Steering, Version};
 
 use crate::retries::{save_a_version, waiver_after_backup};
 use crate::rig::*;
@@ -115,6 +115,29 @@ fn a_study_that_has_no_step_left_after_a_restore_says_so_when_it_is_given_the_wa
         panic!("the waiver was taken, and the study waits for it all the same")
     };
     assert!(why.to_string().contains("start another"), "{why}");
+}
+
+#[test]
+fn a_restored_clusters_list_of_nodes_has_a_higher_revision_than_the_lost_ones_had() {
+    for mut rig in [Rig::new(), Rig::signed_in_format_8(INVITED, QUORUM, |_| {})] {
+        let backup = Backup::of(&rig.ledger);
+        assert_eq!(rig.operate(Operation::RevokeNode(9)), Outcome::Done);
+        let lost = rig.ledger.cluster_config().revision;
+        restore(&mut rig, &backup);
+        rig.apply(Command::Upgrade);
+        assert!(rig.ledger.cluster_config().revision > lost);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: restore-forgets-revocations")]
+fn a_site_that_was_revoked_after_the_backup_stays_shut_out() {
+    let mut rig = Rig::new();
+    let backup = Backup::of(&rig.ledger);
+    assert_eq!(rig.operate(Operation::Revoke(name(0))), Outcome::Done);
+    restore(&mut rig, &backup);
+    let is_shut_out = rig.ledger.roster().authorize(&name(0), rig.now).is_err();
+    assert!(is_shut_out, "known issue: restore-forgets-revocations: the site is in good standing again");
 }
 
 /// Forms a new cluster from the backup, a second later.

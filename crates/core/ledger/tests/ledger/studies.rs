@@ -13,6 +13,18 @@ const STAGES: [Stage; 6] =
     [Stage::Keys, Stage::Deal, Stage::Upload, Stage::Confirm, Stage::Reports, Stage::Unmask];
 
 #[test]
+fn a_finished_study_keeps_nothing_for_each_tensor_once_another_has_started() {
+    let mut rig = Rig::new();
+    crate::retries::save_a_version(&mut rig);
+    rig.steer(Steering::Stop);
+    let forecast = |rig: &Rig| rig.ledger.studies().iter().next().unwrap().forecast().clone();
+    let learned = forecast(&rig);
+    assert!(!learned.history.is_empty());
+    assert_eq!(rig.start_another("next"), Outcome::Done);
+    assert_eq!(forecast(&rig), wardround_plan::Forecast::with_clipping(learned.plan.clipping));
+}
+
+#[test]
 fn each_study_numbers_its_versions_from_0_and_its_rounds_from_1() {
     let mut rig = stroke_after_sepsis();
     assert_eq!(

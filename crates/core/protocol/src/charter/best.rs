@@ -1,5 +1,7 @@
 //! The signed rule that says which version is the best, and when a study has waited long enough for a better one.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use wardround_identity::Name;
 use wardround_model::{MetricKind, Metrics, SiteMetrics, short_figure};
@@ -47,6 +49,17 @@ pub struct Patience {
     waited: u32,
 }
 
+/// The sites whose pooled figures a study compares.
+///
+/// A round that lacks the site on which the model does worst would otherwise look like a great improvement.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Panel {
+    /// Those of the last figure that was compared.
+    sites: BTreeSet<Name>,
+    /// How many figures have been passed over since.
+    passed_over: u32,
+}
+
 /// Why a charter's terms for scoring and choosing versions cannot be kept.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 pub enum BadBest {
@@ -88,6 +101,23 @@ impl BestRule {
             Mode::Min => other - figure,
             Mode::Max => figure - other,
         }
+    }
+}
+
+impl Panel {
+    /// After so many figures in a row without some sites, the study takes those to have left.
+    pub const MOST_PASSED_OVER: u32 = 3;
+
+    /// The [figure](BestRule::figure) of a round that has counted these sites, unless they are only a part of the last one's.
+    pub fn figure(&mut self, rule: &BestRule, metrics: &Metrics, sites: &[Name]) -> Option<f64> {
+        let figure = rule.figure(metrics)?;
+        let is_a_part = sites.len() < self.sites.len() && sites.iter().all(|site| self.sites.contains(site));
+        if rule.site.is_none() && is_a_part && self.passed_over < Self::MOST_PASSED_OVER {
+            self.passed_over += 1;
+            return None;
+        }
+        *self = Self { sites: sites.iter().cloned().collect(), passed_over: 0 };
+        Some(figure)
     }
 }
 

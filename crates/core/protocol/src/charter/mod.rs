@@ -22,7 +22,7 @@ use wardround_model::{
 use wardround_plan::{ClipNorm, Terms};
 use wardround_privacy::{BadPrivacy, Privacy};
 
-pub use self::best::{BadBest, Best, BestRule, Mode, Patience};
+pub use self::best::{BadBest, Best, BestRule, Mode, Panel, Patience};
 pub use self::old::OldCharter;
 pub use self::round_limits::RoundLimits;
 pub use self::shown_sites::{BadShownSites, MetricSlot};

@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use wardround_identity::{Digest, Name, PublicKey, Signature, Signed};
 use wardround_legacy::audit as old;
+use wardround_model::Metrics;
 use wardround_plan::RepeatCause;
 use wardround_protocol::numbering::{step_of, version_after_restore};
 use wardround_protocol::release::Format;
 use wardround_protocol::{
-    AbortReason, CapPermit, Charter, Conviction, Event, Line, Patience, PrivacySpent, Restoration, Retention,
-    RetryWaiver, Settings, Upload,
+    AbortReason, CapPermit, Charter, Conviction, Event, Line, Panel, Patience, PrivacySpent, Restoration,
+    Retention, RetryWaiver, Settings, Upload,
 };
 
 use super::flaw::{Flaw, ensure};
@@ -59,6 +60,7 @@ pub(super) struct Study {
     /// The versions that have reached a target since format 9 began.
     at_target: BTreeSet<u64>,
     patience: Patience,
+    panel: Panel,
     /// In format 8: the open round has an amendment that came after the patience had run out.
     is_amended_late: bool,
     /// The quorum of the latest settings, with which a finished study would go on.
@@ -102,6 +104,7 @@ impl Study {
             is_retention_suspended: false,
             at_target: BTreeSet::new(),
             patience: Patience::default(),
+            panel: Panel::default(),
             is_amended_late: false,
             last_quorum: settings.quorum,
             inquests: Inquests::default(),
@@ -212,8 +215,8 @@ impl Study {
                 ..
             } => {
                 ensure(!self.patience.has_run_out(&self.charter), Flaw::WrongPatience)?;
-                if let Some(rule) = &self.charter.best
-                    && let Some(figure) = metrics.and_then(|it| rule.figure(&it))
+                if let Some(figure) = self.figure(metrics, &sites, format)
+                    && let Some(rule) = &self.charter.best
                 {
                     self.patience.note(rule, figure);
                 }
@@ -223,9 +226,10 @@ impl Study {
                 self.extend_chain(version, hash, parent)?;
                 tally.saved += 1;
                 tally.counted += self.close_round();
-                ensure(epsilon_spent == self.epsilon_spent(), Flaw::WrongEpsilon)?;
+                ensure(epsilon_spent == self.epsilon_spent(format), Flaw::WrongEpsilon)?;
             }
-            Event::Scored { round, version, sites, .. } => {
+            Event::Scored { round, version, sites, metrics } => {
+                self.figure(metrics, &sites, format);
                 ensure(self.charter.scores_last && version == self.newest().0, Flaw::WrongScoring)?;
                 self.round(round)?.save(&sites)?;
                 tally.counted += self.close_round();
@@ -277,6 +281,12 @@ impl Study {
             }
         }
         Ok(())
+    }
+
+    /// The figure by which the round that has counted these sites is compared with others, if it has one.
+    fn figure(&mut self, metrics: Option<Metrics>, sites: &[Name], format: Format) -> Option<f64> {
+        let (rule, metrics) = self.charter.best.as_ref().zip(metrics)?;
+        if format.is_8() { rule.figure(&metrics) } else { self.panel.figure(rule, &metrics, sites) }
     }
 
     fn may_delete(&self, from: u64, before: u64, format: Format) -> bool {
@@ -422,7 +432,11 @@ impl Study {
         self.charter.needed_cap(self.retries.weight_cap(), weights.values().copied())
     }
 
-    fn epsilon_spent(&self) -> Option<f64> {
+    fn epsilon_spent(&self, format: Format) -> Option<f64> {
+        let (newest, _) = self.newest();
+        if newest != step_of(newest) && !format.is_8() {
+            return self.charter.privacy.map(|terms| terms.epsilon);
+        }
         let most_uploads = || self.uploads.values().copied().max().unwrap_or(0);
         self.charter.privacy.map(|terms| PrivacySpent::after(terms, most_uploads()).epsilon_spent)
     }
@@ -478,6 +492,7 @@ impl TryFrom<old::Study> for Study {
             is_retention_suspended: false,
             at_target: BTreeSet::new(),
             patience: Patience::default(),
+            panel: Panel::default(),
             is_amended_late: false,
             // The old releases had no patience, and a study goes on without an amendment only after that has run out.
             last_quorum: 0,

@@ -19,6 +19,8 @@ const INTERVAL: Duration = Duration::from_secs(7 * 24 * 3600);
 pub async fn run(log: Arc<LogView>, archive: Archive) {
     loop {
         _ = log.raft_status().wait_for(|status| status.is_leader).await;
+        // A node that has just started may lead before it has applied the entries that archived the latest versions.
+        _ = log.changes().wait_for(|()| log.has_joined()).await;
         for (study, Version { number, hash, .. }) in archived_versions(&log) {
             let began = Instant::now();
             if let Err(error) = archive.mend(hash).await {

@@ -165,6 +165,9 @@ impl Screen {
     }
 }
 
+const SUSPENDED_RULE: &str = "nothing since the restore, as the root may have changed its rule after the backup; give \
+    its latest to `wardround study keep` again";
+
 fn describe(status: &Status) -> String {
     let study = match &status.study {
         Some(name) => format!("{name}, version {} of {}", status.version, status.rounds),
@@ -196,6 +199,7 @@ fn describe(status: &Status) -> String {
         ),
         ("left out", status.coverage.as_ref().and_then(Coverage::warning)),
         ("weights", status.weight_cap.map(weight_cap::describe_lowered)),
+        ("deleting", status.keep_rule_suspended.then(|| SUSPENDED_RULE.into())),
         ("others", (!others.is_empty()).then(|| others.join(", "))),
         ("cluster", Some(cluster(status))),
         ("down", silent_nodes(status)),
@@ -278,7 +282,11 @@ fn sites_that_are(standing: Standing, status: &Status) -> u32 {
 fn privacy(PrivacySpent { terms, most_uploads, epsilon_spent }: &PrivacySpent) -> String {
     let Privacy { unit, epsilon, delta, uploads, .. } = terms;
     let spent = format!("epsilon {epsilon_spent:.2} of {epsilon} spent, for the {unit} at delta {delta:e}");
-    if *most_uploads < u64::from(*uploads) {
+    if *epsilon_spent > PrivacySpent::after(*terms, *most_uploads).epsilon_spent {
+        format!(
+            "up to {spent}; the cluster was restored from a backup, so only each site knows what it has left"
+        )
+    } else if *most_uploads < u64::from(*uploads) {
         format!("{spent}; no site has made more than {most_uploads} of its {uploads} uploads")
     } else {
         format!("{spent}; sites that have made their {uploads} uploads now send only noise")

@@ -70,8 +70,8 @@ impl Folder {
         self.path.join(MODELS).join(hash.to_string())
     }
 
-    pub fn new_optimizer_state(&self, hash: Digest) -> Result<NewFile> {
-        NewFile::create(&self.path.join(format!("{OPTIMIZER_STATE}{hash}")))
+    pub fn optimizer_state(&self, hash: Digest) -> PathBuf {
+        self.path.join(format!("{OPTIMIZER_STATE}{hash}"))
     }
 
     pub fn new_audit(&self) -> io::Result<NamedTempFile> {
@@ -84,7 +84,7 @@ impl Folder {
     }
 
     /// Makes the draft the folder's backup, and returns the snapshot that the folder then has. `lacking` are the draft's
-    /// versions that could not be fetched.
+    /// files that could not be fetched.
     pub async fn replace(&self, draft: Draft, lacking: &BTreeSet<Digest>) -> Result<Snapshot> {
         let _turn = self.turn_to_replace().await?;
         let is_no_worse = match self.held(&draft)? {
@@ -95,8 +95,8 @@ impl Folder {
         };
         ensure!(
             is_no_worse,
-            "{} of the versions could not be fetched, so the earlier backup in {} stays as it is. Back up again. If \
-             the cluster has lost those versions for good, back up into a new folder",
+            "{} of the files could not be fetched, so the earlier backup in {} stays as it is. Back up again. If \
+             the cluster has lost them for good, back up into a new folder",
             lacking.len(),
             self.path.display()
         );
