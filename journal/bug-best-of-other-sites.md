@@ -10,7 +10,7 @@
 
 **The fix so far.** A figure is passed over if its sites are only a part of those of the last figure that was compared. It then counts neither for the best version nor for the patience. After three such figures in a row, the study takes the missing sites to have left, and compares again.
 
-**What is left.** An absence of four rounds or more still chooses the best version, and so can a sample of sites, if the study invites only some. Blurred counts also move a small AUROC by up to 0.01.
+**What is left.** An absence of four rounds or more still chooses the best version, and so can a sample of sites, if the study invites only some. Blurred counts also move a small AUROC.
 
 | Option that we did not build | Why not |
 |---|---|

@@ -252,6 +252,13 @@ def flip_a_bit(path: Path) -> None:
     path.write_bytes(contents)
 
 
+def damage_contents(path: Path) -> None:
+    """Flips a bit near the start of a file in a node's store. The node would rebuild one at its end."""
+    contents = bytearray(path.read_bytes())
+    contents[len(contents) - len(contents.lstrip(b"\0"))] ^= 1
+    path.write_bytes(contents)
+
+
 def hang_up(end: socket.socket) -> None:
     with contextlib.suppress(OSError):
         end.shutdown(socket.SHUT_RDWR)

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 
 from alliance import NODES, command
 from cluster import TIMEOUT_S, wait_for
-from mishaps import Mishaps, flip_a_bit
+from mishaps import Mishaps, damage_contents, flip_a_bit
 
 
 @contextlib.contextmanager
@@ -106,7 +106,7 @@ def test_the_loss_of_a_finished_studys_optimizer_state_costs_no_backup(mishaps):
     wait_for(lambda: all(copy.exists() for copy in copies), "every node to have the state")
     mishaps.end(*(f"node-{node}" for node in NODES))
     for copy in copies:
-        flip_a_bit(copy)
+        damage_contents(copy)
     mishaps.start_nodes()
     mishaps.operate("cluster wait")
     mishaps.operate("cluster backup backup")

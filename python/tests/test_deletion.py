@@ -5,7 +5,7 @@ import time
 from alliance import NODES, command
 from archives import use_two_folders
 from cluster import TIMEOUT_S, wait_for
-from mishaps import Mishaps, flip_a_bit
+from mishaps import Mishaps, damage_contents
 
 
 def delete_all(mishaps: Mishaps) -> None:
@@ -35,7 +35,7 @@ def test_a_damaged_model_leaves_the_disks(mishaps):
     wait_for(lambda: all(file.exists() for file in files), "every node to have version 1")
     mishaps.end(*(f"node-{node}" for node in NODES))
     for file in files:
-        flip_a_bit(file)
+        damage_contents(file)
     mishaps.start_nodes()
     wait_for(lambda: all("is damaged" in mishaps.log(f"node-{it}") for it in NODES), "the nodes to notice")
     delete_all(mishaps)

@@ -9,7 +9,7 @@ import study
 import wardround
 from alliance import NODES, STUDY
 from cluster import wait_for
-from mishaps import Mishaps, flip_a_bit, within
+from mishaps import Mishaps, damage_contents, within
 from test_lost_versions import damage_every_copy
 
 
@@ -70,7 +70,7 @@ def test_status_names_an_optimizer_state_that_is_damaged_on_every_node(mishaps):
     wait_for(lambda: all(copy.exists() for copy in copies), "every node to have the state")
     mishaps.end(*(f"node-{node}" for node in NODES))
     for copy in copies:
-        flip_a_bit(copy)
+        damage_contents(copy)
     mishaps.start_nodes()
     advice = within(60, lambda: (found := waiting(mishaps)) and found.get("lost") and found["advice"])
     assert f"the optimizer's state for version 1 of test (file {file})" in (advice or "")

@@ -3,7 +3,7 @@
 from alliance import NODES, command, free_port
 from archives import FOLDERS
 from cluster import TIMEOUT_S, wait_for
-from mishaps import Mishaps, flip_a_bit
+from mishaps import Mishaps, damage_contents, flip_a_bit
 
 
 def damage_every_copy(mishaps: Mishaps, version: int) -> None:
@@ -11,7 +11,7 @@ def damage_every_copy(mishaps: Mishaps, version: int) -> None:
     wait_for(lambda: all(file.exists() for file in files), "every node to have the version")
     mishaps.end(*(f"node-{node}" for node in NODES))
     for file in files:
-        flip_a_bit(file)
+        damage_contents(file)
     mishaps.start_nodes()
     mishaps.operate("cluster wait")
 
@@ -35,7 +35,7 @@ def test_a_dead_replica_can_be_replaced_although_an_old_version_is_damaged_on_th
     mishaps.operate("cluster wait")
     mishaps.end("node-3")
     for file in files:
-        flip_a_bit(file)
+        damage_contents(file)
     url = f"https://127.0.0.1:{free_port()}"
     mishaps.run(f"alliance issue node 4 --url {url} --root root --out node-4")
     mishaps.start_node(4)

@@ -251,6 +251,7 @@ def test_a_study_that_was_started_after_the_backup_uses_no_number_again(mishaps)
     for site in SITES:
         mishaps.operate(f"roster add {site}.admission")
     mishaps.operate("study start study.toml --charter charter.json")
+    mishaps.waive()
     status = mishaps.status()
     assert status["version"] > lost["version"] and status["round"] > lost["round"]
     mishaps.start_agents(*SITES)

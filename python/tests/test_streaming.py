@@ -9,7 +9,7 @@ from pathlib import Path
 
 from alliance import NODES, command
 from cluster import wait_for
-from mishaps import Mishaps, flip_a_bit
+from mishaps import Mishaps, damage_contents, flip_a_bit
 
 MODEL_MB = 320
 MOST_MB = MODEL_MB / 2
@@ -74,7 +74,7 @@ def test_a_download_that_is_interrupted_leaves_no_file(mishaps: Mishaps):
     wait_for(lambda: all(file.exists() for file in files), "every node to have version 0")
     mishaps.end(*(f"node-{node}" for node in NODES))
     for file in files:
-        flip_a_bit(file)
+        damage_contents(file)
     mishaps.start_nodes()
     out = mishaps.folder / "out"
     out.mkdir()
