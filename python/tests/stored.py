@@ -16,6 +16,8 @@ SAMPLES = ROOT / "testing/samples"
 ALLIANCES = {path.parent.name: path for path in sorted(SAMPLES.glob("stored/*/alliance.tar.xz"))}
 ALLIANCES["0.3.0-in-format-6"] = SAMPLES / "clusters/0.3.0-in-format-6.tar.xz"
 OLD = ["0.2.0", "0.3.0", "0.3.0-in-format-6"]
+# What store_troubled_alliance.py made.
+TROUBLED = "0.4.0-troubled"
 DAY_S = 24 * 3600
 
 
@@ -24,7 +26,7 @@ class Stored(Alliance):
 
     def __init__(self, name: str, folder: Path) -> None:
         contextlib.ExitStack.__init__(self)
-        with tarfile.open(ALLIANCES[name]) as archive:
+        with tarfile.open(ALLIANCES.get(name, SAMPLES / f"clusters/{name}.tar.xz")) as archive:
             archive.extraction_filter = lambda member, _: member
             archive.extractall(folder)
         facts = json.loads((folder / "stored.json").read_text())

@@ -1,4 +1,4 @@
-"""The documents' lists of open bugs and the tests that are expected to fail name the same bugs."""
+"""The README's list of open bugs and the tests that are expected to fail name the same bugs."""
 
 import re
 import subprocess
@@ -34,13 +34,10 @@ def marked() -> set[str]:
 
 
 def listed() -> set[str]:
-    """The known issues, without the few that have no test yet, and the limits that no design can remove."""
-    issues = (ROOT / "docs/known-issues.md").read_text()
-    issues = re.sub(r"## Not yet shown by a test\n.*?(?=\n#|\Z)", "", issues, flags=re.S)
-    limits = (ROOT / "docs/limits.md").read_text()
-    limits = limits.partition("\n## What no design can remove\n")[2].partition("\n## ")[0]
-    assert limits
-    return set(re.findall(r"]\(\.\./journal/bug-([\w-]+)\.md[#)]", issues + limits))
+    """The README's known issues, without the few that have no test yet."""
+    issues = (ROOT / "README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
+    issues = issues.partition("\n### Not yet shown by a test\n")[0]
+    return set(re.findall(r"]\(journal/bug-([\w-]+)\.md[#)]", issues))
 
 
 def test_the_documents_list_each_bug_that_has_a_marked_test():

@@ -26,7 +26,6 @@ def test_withdrawing_erases_the_upload_of_an_agent_that_is_stopped_in_mid_round(
     if is_running:
         assert upload.read_bytes(), "the agent may finish its round"
         scripted.end("s0")
-        scripted.start_agents("s0")
-        wait_for(lambda: scripted.has_exited("s0"), "the agent's refusal")
+        assert scripted.attempt("site --kit s0 --state s0.state -- true").returncode == 1
     assert not upload.read_bytes()
-    assert len(memory.read_bytes()[:4096].rstrip(b"\0")) < len(with_secrets[:4096].rstrip(b"\0")) / 2
+    assert len(memory.read_bytes().replace(b"\0", b"")) < len(with_secrets.replace(b"\0", b"")) / 2

@@ -222,20 +222,10 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         unreachable!("a poll or the trainer's start is always under way")
     }
 
-    /// The trainer reports its own failures to start.
     fn await_trainer(&mut self, site: Name) {
-        let (training, mut backoff) = (self.training.clone(), self.nodes.backoff());
-        let Approval { study, charter, .. } = self.approval.clone();
+        let (training, nodes, approval) = (self.training.clone(), self.nodes.clone(), self.approval.clone());
         self.spawn_until(self.study_over.clone(), async move {
-            let mut training = training.lock().await;
-            let samples = loop {
-                match training.trainer.samples().await {
-                    Ok(samples) => break samples,
-                    Err(_) => sleep(backoff.after_trouble()).await,
-                }
-            };
-            // `wardround dev` recognizes this line by its field `samples`.
-            info!(%site, %study, %charter, samples, "the trainer is ready; waiting for an invitation");
+            let samples = until_ready(&mut training.lock().await.trainer, &site, &approval, &nodes).await;
             Ok(Some(Input::Samples(samples)))
         });
     }
@@ -530,6 +520,25 @@ impl RoundTasks {
         self.over.cancel();
         self.work_stopped.cancel();
     }
+}
+
+/// Returns the trainer's count of samples. The trainer reports its own failures to start.
+pub(super) async fn until_ready(
+    trainer: &mut impl Trainer,
+    site: &Name,
+    Approval { study, charter, .. }: &Approval,
+    nodes: &Nodes<impl Link>,
+) -> u64 {
+    let mut backoff = nodes.backoff();
+    let samples = loop {
+        match trainer.samples().await {
+            Ok(samples) => break samples,
+            Err(_) => sleep(backoff.after_trouble()).await,
+        }
+    };
+    // `wardround dev` recognizes this line by its field `samples`.
+    info!(%site, %study, %charter, samples, "the trainer is ready; waiting for an invitation");
+    samples
 }
 
 /// Takes a round that the site has not joined out of the site events, and returns whether there was one. The cursor is
