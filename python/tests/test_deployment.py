@@ -136,6 +136,9 @@ def test_the_agent_for_a_series_leaves_a_run_to_the_agent_that_it_has(mishaps):
 
 def test_a_rebooted_agent_returns_to_the_run_under_way_and_an_extended_run_comes_after_it(mishaps):
     sign_series(mishaps, 2, max_rounds=3)
+    # The list of ended runs is never written through a link that a trainer has left for it.
+    (mishaps.folder / "a.state").mkdir()
+    (mishaps.folder / "a.state/ended-runs.json").symlink_to("../a/identity.key")
     start_run(mishaps, 1)
     mishaps.start_agents(*SITES, options="--study test")
     wait_for(lambda: all("study=test-2" in mishaps.log(site) for site in SITES), "the end of run 1")

@@ -71,7 +71,13 @@ impl EndedRuns {
                 *end = Some(End { charter, version, round });
             }
         }
-        let save = || files::write(&self.file, &serde_json::to_vec(&self.runs)?);
+        let save = || {
+            // Another study's trainer may have left a link here, before the folder was hidden from it.
+            if self.file.is_symlink() {
+                std::fs::remove_file(&self.file)?;
+            }
+            files::write(&self.file, &serde_json::to_vec(&self.runs)?)
+        };
         if self.runs != before
             && let Err(error) = save()
         {
