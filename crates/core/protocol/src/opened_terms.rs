@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use wardround_secagg::retry::{OpenedUpdates, Rule, UpdateSums, Updates};
+use wardround_secagg::retry::{OpenedUpdates, Rule, UpdateSums, Updates, WeightHistory};
 
 use crate::{Charter, Risk, capped};
 
@@ -21,7 +21,7 @@ pub struct OpenedTerms {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum OpenedSum {
     Recorded {
-        /// Where its sites' declared weights are in the study's [`WeightHistory`](wardround_secagg::retry::WeightHistory).
+        /// Where its sites' declared weights are in the study's [`WeightHistory`].
         period: u32,
         cap: Option<u32>,
         /// How many of the sites with a weight did not move. In a scoring round that is all of them. Format 8 did not count
@@ -45,12 +45,12 @@ pub struct NextSum<T> {
 }
 
 impl OpenedTerms {
-    /// Adds the weighing of updates to the `rule` for these opened `sets`. `declared` gives a site's weight in a period.
+    /// Adds the weighing of updates to the `rule` for these opened `sets`. `number` gives a site's number in the `history`.
     pub fn weigh<T: Ord + Copy>(
         &self,
         rule: Rule<T>,
         sets: impl Iterator<Item = BTreeSet<T>>,
-        declared: impl Fn(T, u32) -> Option<u32>,
+        (history, number): (&WeightHistory, impl Fn(T) -> Option<u32>),
         next: NextSum<T>,
         charter: &Charter,
     ) -> Rule<T> {
@@ -59,10 +59,17 @@ impl OpenedTerms {
         }
         let sum = |(index, (terms, sites)): (u32, (&OpenedSum, BTreeSet<T>))| match *terms {
             OpenedSum::Recorded { period, cap, idle } => {
-                let weigh = |site| Some((site, capped(declared(site, period)?, cap)));
+                let weigh = |site| Some((site, capped(history.weight(number(site)?, period)?, cap)));
+                let has_new_key =
+                    |site: &T| number(*site).is_some_and(|it| history.has_new_key_since(it, period));
+                let reblurred = sites
+                    .iter()
+                    .copied()
+                    .filter(|site| !charter.blur.is_empty() && has_new_key(site))
+                    .collect();
                 let sum = Updates::new(sites.into_iter().filter_map(weigh).collect(), idle);
                 let is_repeated = index < self.saved;
-                (!sum.is_zero()).then_some(OpenedUpdates::Known(Updates { is_repeated, ..sum }))
+                (!sum.is_zero()).then_some(OpenedUpdates::Known(Updates { is_repeated, reblurred, ..sum }))
             }
             OpenedSum::Unrecorded { may_be_cut } => Some(OpenedUpdates::Unknown {
                 sites,

@@ -50,7 +50,7 @@ pub enum RetryWait {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ChangedTerms {
-    /// A site declares another number of samples.
+    /// A site declares another number of samples, or has a new key and so another blur.
     Weights,
     /// A site may have moved the model in one sum, and not in the other.
     IdleSites,
@@ -95,9 +95,9 @@ impl fmt::Display for RetryWait {
         f.write_str(match changed_terms {
             None => "",
             Some(ChangedTerms::Weights) => {
-                "A site declares other samples than in a sum that was opened on this model, so the same sites' sum would \
-                 differ from that one by its update. The study goes on by itself if that site declares the earlier \
-                 number again. "
+                "Since a sum was opened on this model, a site has declared other samples, or has got a new key, which \
+                 changes its blur. The same sites' sum would differ from that one by this site's update. If only its \
+                 samples have changed, the study goes on by itself once it declares the earlier number again. "
             }
             Some(ChangedTerms::IdleSites) => {
                 "Some site has submitted the model unchanged, and nobody knows which. If it trained in another sum on this \

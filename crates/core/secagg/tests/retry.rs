@@ -302,3 +302,20 @@ fn with_shown_sites_the_search_finds_the_largest_allowed_set_and_a_waiver_always
 fn a_study_that_shows_every_site_may_repeat_a_saved_step_without_three_of_them() {
     assert!(Rule::new([set(0..8)], set([])).after_saving(1).showing(0..8).allows(0..5));
 }
+
+#[test]
+#[should_panic(expected = "known issue: retry-search-misses")]
+fn the_search_finds_an_allowed_set_among_many_very_unequal_sites_whenever_one_exists() {
+    let declared = [
+        2149, 391, 3495, 18, 71, 4, 726, 1, 1496, 1, 53, 3, 19547, 1, 1271, 3, 1335, 127, 181, 2, 248, 1302,
+        13,
+    ];
+    let mut weights = BTreeMap::from_iter((0..).zip(declared));
+    let sum = Updates { is_repeated: true, ..Updates::new(weights.clone(), Some(2)) };
+    weights.insert(1, 782);
+    let sums = UpdateSums::new([OpenedUpdates::Known(sum)], false);
+    let rule = Rule::new([set(0..23)], set([])).after_saving(1).weighing(sums, weights, None);
+    assert!(rule.allows(&set(0..23) - &set([0, 4, 6, 14, 16, 21])));
+    let found = rule.allowed_subsets((0..23).filter(|&site| site != 4).collect(), 17, 23).next();
+    assert!(found.is_some(), "known issue: retry-search-misses: it found no set");
+}

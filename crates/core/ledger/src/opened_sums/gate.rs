@@ -46,6 +46,7 @@ impl OpenedSums {
             *self.refused_idle = Some(idle);
             return Err(Forbidden);
         }
+        self.note_keys(charter, roster);
         let (period, cap) = (self.weights.history.note(&weights), self.weight_cap());
         self.note_opened(sites, weights, clipping, roster);
         *self.refused_idle = None;

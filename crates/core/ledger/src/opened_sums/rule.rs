@@ -61,7 +61,7 @@ impl OpenedSums {
         {
             Some(ChangedTerms::IdleSites)
         } else {
-            rule.has_changed_weights(sites).then_some(ChangedTerms::Weights)
+            rule.has_changed_sites(sites).then_some(ChangedTerms::Weights)
         }
     }
 
@@ -91,9 +91,9 @@ impl OpenedSums {
         let next_weight = |site| weight_in(weights, site).or_else(|| self.weights.dealt.get(&site).copied());
         let weights: BTreeMap<_, _> =
             roster.sites().filter_map(|(name, site)| Some((name, next_weight(site.number)?))).collect();
-        let declared = |site, period| self.weights.history.weight(roster.get(site)?.number, period);
+        let history = (&*self.weights.history, |site| Some(roster.get(site)?.number));
         let next = NextSum { weights, cap: self.weight_cap_in(era), idle };
-        era.terms.weigh(rule, era.opened.iter().map(|set| names(set, roster)), declared, next, charter)
+        era.terms.weigh(rule, era.opened.iter().map(|set| names(set, roster)), history, next, charter)
     }
 }
 

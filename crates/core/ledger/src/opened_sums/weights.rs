@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Name, Signed};
+use wardround_identity::{Digest, Name, Signed};
 use wardround_protocol::{CapObstacle, CapPermit, Charter, Event, OpenedSum, capped};
 use wardround_secagg::retry::WeightHistory;
 
@@ -29,6 +29,8 @@ pub(super) struct Weights {
     pub opened: BTreeMap<u32, u32>,
     /// What each site declared for every opened sum.
     pub history: Since9<WeightHistory>,
+    /// The hash of each site's key, cut short, if the study blurs.
+    keys: Since9<BTreeMap<u32, [u8; 8]>>,
     /// How often the cap has risen.
     rises: Since9<u32>,
     /// How many versions the study had when the cap last fell.
@@ -45,6 +47,19 @@ impl OpenedSums {
     /// The cap for sums on the newest version, if it is below the charter's.
     pub fn weight_cap(&self) -> Option<u32> {
         self.weight_cap_in(&self.eras[self.newest()])
+    }
+
+    /// Notes which sites have a new key. A site's blur follows from its key, so their terms in later sums differ.
+    pub fn note_keys(&mut self, charter: &Charter, roster: &Roster) {
+        for (_, site) in
+            roster.sites().filter(|(name, _)| !charter.blur.is_empty() && charter.members.has_site(name))
+        {
+            let hash = Digest::of_value("wardround site key v1", &site.membership.body.key);
+            let key = *hash.as_bytes().first_chunk().expect("a digest has 32 bytes");
+            if self.weights.keys.insert(site.number, key).is_some_and(|before| before != key) {
+                self.weights.history.note_new_key(site.number);
+            }
+        }
     }
 
     /// The permit that sites must see before they accept the present cap, if the charter is not enough.

@@ -99,6 +99,7 @@ impl Study {
 
     /// Lets the round and the inquests do without the sites that are revoked, convicted or given a new key.
     pub(crate) fn follow_roster(&mut self, shared: &mut Shared) {
+        self.opened_sums.note_keys(&self.charter.body, shared.roster);
         self.drop_shut_out_sites(shared);
         self.settle_inquests(shared);
     }

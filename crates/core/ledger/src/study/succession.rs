@@ -45,6 +45,7 @@ impl Study {
             self.scores.renew_patience();
         }
         self.opened_sums.begin_format_9(self.calibration.clipping(), &self.charter.body);
+        self.opened_sums.note_keys(&self.charter.body, shared.roster);
     }
 
     /// A backup begins, and the versions that it will fetch must not be deleted meanwhile.

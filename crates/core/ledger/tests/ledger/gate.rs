@@ -7,7 +7,8 @@ use wardround_ledger::{Backup, Command, Decision, Outcome};
 use wardround_plan::{Clipping, Forecast};
 use wardround_protocol::release::formats;
 use wardround_protocol::{
-    AbortReason, ChangedTerms, Charter, Event, RetryWait, Risk, Settings, SiteMessage, Stage, Steering,
+    AbortReason, ChangedTerms, Charter, Event, Operation, RetryWait, Risk, Settings, SiteMessage, Stage,
+    Steering,
 };
 
 use crate::retries::{names, open_and_abort, restore, seals, wait, waiver_after_backup};
@@ -42,6 +43,22 @@ fn a_study_goes_on_by_itself_once_a_site_announces_its_earlier_samples_again() {
     leader.weights = vec![Some(30); 5];
     assert!(matches!(leader.next(&rig).1, Decision::Invite(_)));
     assert!(saves(&mut rig, &[30; 5], 0..5));
+}
+
+#[test]
+fn a_site_with_a_new_key_would_blur_otherwise_so_the_same_sites_need_a_waiver_for_it() {
+    for blur in [vec![], vec!["*".to_owned()]] {
+        let mut rig = long_study(5, 5, |charter| charter.blur.clone_from(&blur));
+        lose_a_sum(&mut rig, &[60; 5], 0..5);
+        rig.operate(Operation::Enrol(vec![membership(4, &key(100))]));
+        assert_eq!(wait(&rig, 0..5).is_some(), !blur.is_empty());
+        if !blur.is_empty() {
+            assert_eq!(asked_for(&rig, 0..5).0, names(&[4]));
+            assert!(Leader::new(0..5).never_decides(&rig));
+            rig.steer(Steering::AllowRetry(rig.waiver(&[4])));
+        }
+        assert!(matches!(Leader::new(0..5).next(&rig).1, Decision::Invite(_)));
+    }
 }
 
 #[test]
@@ -285,7 +302,7 @@ pub fn saves(rig: &mut Rig, weights: &[u32], counted: Range<usize>) -> bool {
     matches!(rig.conclude(), Decision::Save(_))
 }
 
-fn lose_a_sum(rig: &mut Rig, weights: &[u32], counted: Range<usize>) {
+pub fn lose_a_sum(rig: &mut Rig, weights: &[u32], counted: Range<usize>) {
     deal(rig, weights);
     rig.seal_with(counted);
     assert!(rig.review().is_ok());

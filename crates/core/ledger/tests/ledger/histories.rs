@@ -1,18 +1,24 @@
 //! Random histories, attacked from outside: every sum that is opened on one model is kept, and solved for each site.
 //!
 //! The attacker knows nothing of the retry rule. It reads each site's term off the integers that the site has sent, and takes
-//! the sites' updates for unrelated. `HISTORIES=10000` plays more of them, and prints how often studies waited for the root.
+//! the sites' updates for unrelated. Uploads are encoded and reviewed for real, but not masked or proven.
+//!
+//! `HISTORIES=10000` plays more of them, and `--nocapture` shows how often studies waited for the root.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::prelude::*;
 use rayon::prelude::*;
+use wardround_encoding::{Exposure, MARK_WIDTH, Repeat, Review};
 use wardround_fixtures::CurrentStudy;
 use wardround_identity::Name;
-use wardround_ledger::Decision;
-use wardround_plan::ClipNorm;
+use wardround_ledger::{Decision, Study};
+use wardround_plan::{ClipNorm, Forecast};
 use wardround_protocol::{AbortReason, Charter, RetryWait, SiteMessage, Stage, Steering};
+use wardround_secagg::Pass;
+use wardround_words::Words;
 
 use crate::gate::set_rounds;
 use crate::retries::restore;
@@ -24,7 +30,7 @@ const USUAL_UPDATE: f32 = 1e-4;
 
 #[test]
 fn no_history_lets_a_reader_solve_for_a_site_that_no_waiver_names() {
-    let count = std::env::var("HISTORIES").map_or(36, |count| count.parse().unwrap());
+    let count = std::env::var("HISTORIES").map_or(60, |count| count.parse().unwrap());
     let histories: Vec<_> = (0..count).into_par_iter().map(|seed| History::play(seed, false)).collect();
     for sites in SIZES {
         let of_size = || histories.iter().filter(|it| it.weights.len() == sites);
@@ -61,7 +67,7 @@ struct History {
     has_switched: bool,
     /// The era of each version.
     eras: Vec<usize>,
-    /// For each era, the [terms](Self::terms) of each opened sum.
+    /// For each era, the [terms](Self::uploads) of each opened sum.
     sums: BTreeMap<usize, Vec<Vec<(f64, f64)>>>,
     /// The eras and the sites that any waiver has covered.
     waived: BTreeSet<(usize, usize)>,
@@ -95,6 +101,7 @@ impl History {
             waited_for_names: false,
             leak: None,
         };
+        history.rig.proves = false;
         set_rounds(&mut history.rig, 999);
         for _ in 0..ROUNDS {
             history.let_things_happen();
@@ -155,7 +162,7 @@ impl History {
 
         let rig = &mut self.rig;
         rig.order(Decision::Invite((0..sites).map(name).collect()));
-        rig.send_keys(0..sites).order(Decision::FormCommittee);
+        rig.send_keys(0..self.quorum.max(sites * 2 / 3)).order(Decision::FormCommittee);
         for (site, &weight) in self.weights.iter().enumerate() {
             rig.send(site, SiteMessage::Deal(rig.deal(site, |dealing| dealing.weight = weight)));
         }
@@ -179,14 +186,14 @@ impl History {
         if rig.ledger.cursor().stage != Stage::Confirm {
             return rig.order(Decision::Abort(AbortReason::RetryRule));
         }
-        let terms = self.terms();
-        if self.rig.review().is_err() {
-            return;
-        }
+        let (terms, reports) = self.uploads();
+        let Some(learned) = self.review(&reports) else { return };
         self.attack(era, terms);
         if self.rng.random_ratio(1, 4) {
             self.rig.order(Decision::Abort(AbortReason::RejectedByValidation));
-        } else if let Decision::Save(_) = self.rig.save_opened_sum() {
+        } else {
+            self.send_shares_until(Study::can_unmask, Rig::send_releases);
+            self.rig.order(Decision::Save(edited(self.rig.numbered_version(), |new| new.forecast = learned)));
             self.eras.push(era + 1);
             self.has_switched = false;
         }
@@ -212,20 +219,68 @@ impl History {
         }
     }
 
-    /// What each site counts for in the sealed sum, and how much of its update it has sent.
-    fn terms(&self) -> Vec<(f64, f64)> {
+    /// What each site counts for in the sealed sum and how much of its update it has sent, and the sum of the size reports.
+    fn uploads(&self) -> (Vec<(f64, f64)>, Vec<i64>) {
         let (rig, format) = (&self.rig, self.rig.format());
         let round = rig.ledger.round().unwrap();
-        let counted: Vec<Name> = round.progress().accepted;
+        let (counted, mut reports): (Vec<Name>, _) = (round.progress().accepted, vec![0; 96]);
         let term = |(site, &declared): (usize, &u32)| {
             if !counted.contains(&name(site)) {
                 return (0.0, 0.0);
             }
-            let weight = round.context().unwrap().capped(declared);
-            let sent = format.planned().unwrap().site_update(&rig.encode(site).0, weight).unwrap();
-            (weight.into(), sent.mean[0][0])
+            let (weight, sent) = (round.context().unwrap().capped(declared), rig.encode(site).0);
+            reports
+                .iter_mut()
+                .zip(&sent[format.layout().values() as usize..])
+                .for_each(|(sum, it)| *sum += it);
+            (weight.into(), format.planned().unwrap().site_update(&sent, weight).unwrap().mean[0][0])
         };
-        self.weights.iter().enumerate().map(term).collect()
+        (self.weights.iter().enumerate().map(term).collect(), reports)
+    }
+
+    /// Decides as the leader does. If the sum is then opened, it returns what the study learns by saving it.
+    fn review(&mut self, reports: &[i64]) -> Option<Forecast> {
+        self.send_shares_until(Study::can_review, Rig::send_confirmations);
+        self.send_shares_until(Study::can_review, Rig::send_mask_keys);
+        let (rig, format) = (&self.rig, self.rig.format());
+        let (study, round) = (rig.ledger.study().unwrap(), rig.ledger.round().unwrap());
+        let context = round.context().unwrap();
+        let weight = |site: &Name| context.capped(round.weight_of(site).unwrap());
+        let weights = Vec::from_iter(round.progress().accepted.iter().map(weight));
+        let forecast = Forecast { plan: context.plan.clone(), ..study.forecast().clone() };
+        let (decision, learned) = match format.planned().unwrap().review(&forecast, reports, &weights, 1) {
+            Review::Open(opening) => {
+                let (forecast, idle_sites) = (opening.forecast().clone(), opening.idle_sites());
+                let learned =
+                    opening.judge(&[], &Words::from_signed(MARK_WIDTH, &[0]), &rig.model, &[]).unwrap().next;
+                match rig.ledger.format() {
+                    Some(8) => (Decision::Open(forecast), Some(learned)),
+                    _ => (Decision::OpenSum { forecast, idle_sites }, Some(learned)),
+                }
+            }
+            Review::Repeat(Repeat { cause, next }) => {
+                (Decision::Repeat { after: Pass::Reports, cause, next, inquiry: None }, None)
+            }
+            Review::KeepClosed(Exposure::OneSiteOutweighs) => {
+                (Decision::Abort(AbortReason::OneSiteOutweighs), None)
+            }
+            Review::KeepClosed(Exposure::TooFewMoved) => (Decision::Abort(AbortReason::TooFewMoved), None),
+            Review::Malformed => panic!("the reports are honest"),
+        };
+        self.rig.order(decision);
+        learned.filter(|_| self.rig.ledger.round().is_some())
+    }
+
+    fn send_shares_until(
+        &mut self,
+        is_done: fn(&Study) -> bool,
+        send: fn(&mut Rig, Range<usize>) -> &mut Rig,
+    ) {
+        for site in self.rig.holders() {
+            if !is_done(self.rig.ledger.study().unwrap()) {
+                send(&mut self.rig, site..site + 1);
+            }
+        }
     }
 
     fn attack(&mut self, era: usize, terms: Vec<(f64, f64)>) {

@@ -7,8 +7,9 @@ use wardround_ledger::Outcome;
 use wardround_protocol::{Settings, Stage, Steering};
 use wardround_secagg::Pass;
 
+use crate::gate::{long_study, lose_a_sum, saves};
 use crate::late_sites::{lacks_one_upload, timed};
-use crate::retries::{open_and_abort, seals};
+use crate::retries::{open_and_abort, seals, wait};
 use crate::rig::*;
 
 /// The two sums then differ by one patient's record.
@@ -60,4 +61,56 @@ fn two_opened_sums_of_size_reports_do_not_differ_by_one_site() {
     rig.order(repeat);
     let is_sealed = seals(&mut rig, 0..9);
     assert!(!is_sealed, "known issue: size-classes: the two differ only in {}", name(9));
+}
+
+/// The nodes count one idle site each time, and take it for the same one.
+#[test]
+#[should_panic(expected = "known issue: idle-sites-swap")]
+fn an_aborted_sum_is_not_opened_again_once_another_site_is_the_idle_one() {
+    let mut rig = long_study(5, 5, |_| {});
+    rig.updates.insert(0, 0.0);
+    lose_a_sum(&mut rig, &[60; 5], 0..5);
+    rig.updates = [(1, 0.0)].into();
+    let is_saved = saves(&mut rig, &[60; 5], 0..5);
+    assert!(!is_saved, "known issue: idle-sites-swap: the two sums differ by the updates of two sites");
+}
+
+#[test]
+#[should_panic(expected = "known issue: heavy-site-shows")]
+fn no_saved_step_is_nearly_the_heaviest_sites_update() {
+    const WEIGHTS: [u32; 7] = [80, 2, 2, 2, 2, 2, 2];
+    let mut rig = Rig::new();
+    assert!(saves(&mut rig, &WEIGHTS, 0..7));
+    let cap = rig.ledger.study().unwrap().weight_cap();
+    let weights = WEIGHTS.map(|weight| f64::from(wardround_protocol::capped(weight, cap)));
+    let cosine = weights[0] / weights.iter().map(|it| it * it).sum::<f64>().sqrt();
+    assert!(
+        cosine < 0.99,
+        "known issue: heavy-site-shows: the step has a cosine of {cosine} with one update"
+    );
+}
+
+/// The only way on for a study that has lost a site for good.
+#[test]
+#[should_panic(expected = "known issue: waiver-shows-update")]
+fn the_waiver_that_ends_a_wait_for_a_missing_site_does_not_show_its_update() {
+    let mut rig = long_study(5, 4, |_| {});
+    lose_a_sum(&mut rig, &[60; 5], 0..5);
+    assert!(wait(&rig, 0..4).is_some());
+    rig.steer(Steering::AllowRetry(rig.waiver(&[4])));
+    let is_saved = saves(&mut rig, &[60; 4], 0..4);
+    assert!(!is_saved, "known issue: waiver-shows-update: the two sums differ by the update of {}", name(4));
+}
+
+#[test]
+#[should_panic(expected = "known issue: grown-updates-wait")]
+fn a_study_goes_on_by_itself_if_all_updates_grow_after_a_lost_sum_that_clipped_a_site() {
+    let mut rig = long_study(5, 5, |_| {});
+    rig.update = 1e-4;
+    assert!(saves(&mut rig, &[60; 5], 0..5));
+    rig.updates.insert(3, 0.5);
+    lose_a_sum(&mut rig, &[60; 5], 0..5);
+    rig.update = 0.1;
+    let is_saved = (0..6).any(|_| saves(&mut rig, &[60; 5], 0..5));
+    assert!(is_saved, "known issue: grown-updates-wait: six rounds were repeated");
 }

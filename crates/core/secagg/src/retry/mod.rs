@@ -119,9 +119,9 @@ impl<T: Ord + Copy> Rule<T> {
         self.outdated > 0
     }
 
-    /// Whether one of the `sites` is protected, and would have another weight than in an opened sum.
-    pub fn has_changed_weights(&self, sites: &[T]) -> bool {
-        sites.iter().any(|site| self.has_another_weight(site))
+    /// Whether one of the `sites` is protected, and would have another weight or blur than in an opened sum.
+    pub fn has_changed_sites(&self, sites: &[T]) -> bool {
+        sites.iter().any(|site| self.has_changed(site))
     }
 
     /// Whether any sum was opened. If none was, the rule allows every set.
@@ -168,7 +168,7 @@ impl<T: Ord + Copy> Rule<T> {
     }
 
     /// Sites whose exemption lets `least` to `most` of `sites` be opened. As a rule they are the members of an opened set
-    /// that are not among `sites`, as many others as must take their places, and those whose weights have changed. If that is
+    /// that are not among `sites`, as many others as must take their places, and those whose weights or blur have changed. If that is
     /// not enough for any opened set, as when a saved step is repeated, they are all the sites concerned.
     pub fn exemptions_needed(&self, sites: &[T], least: usize, most: usize) -> BTreeSet<T> {
         let to_repeat = |opened: &BTreeSet<T>| -> BTreeSet<T> {
@@ -182,7 +182,7 @@ impl<T: Ord + Copy> Rule<T> {
             eased.allowed_subsets(sites.to_vec(), least, most).next().is_some()
         };
         let mut choices = Vec::from_iter(self.opened.iter().rev().map(to_repeat));
-        let changed = BTreeSet::from_iter(sites.iter().copied().filter(|site| self.has_another_weight(site)));
+        let changed = BTreeSet::from_iter(sites.iter().copied().filter(|site| self.has_changed(site)));
         if !changed.is_empty() {
             choices.extend(Vec::from_iter(choices.iter().map(|few| few | &changed)));
         }
@@ -223,7 +223,7 @@ impl<T: Ord + Copy> Rule<T> {
         }
     }
 
-    fn has_another_weight(&self, site: &T) -> bool {
+    fn has_changed(&self, site: &T) -> bool {
         let (Weighing::Updates { sums, .. }, Some(&weight)) = (&self.weighing, self.next_weights.get(site))
         else {
             return false;

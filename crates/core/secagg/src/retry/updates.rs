@@ -36,6 +36,8 @@ pub struct Updates<T> {
     pub idle: Option<u32>,
     /// A version has been saved on this model since, so that a new sum belongs to a repeated step.
     pub is_repeated: bool,
+    /// The sites that would now blur the same update otherwise. Their terms do not cancel, and hide nobody.
+    pub reblurred: BTreeSet<T>,
 }
 
 /// The sums of updates on one model.
@@ -48,12 +50,18 @@ pub struct UpdateSums<T> {
 
 /// Some of the opened sums and, as the last, the new one.
 struct Family {
-    /// Each site's weight in each sum, and whether the site is protected.
-    sites: Vec<(Vec<u32>, bool)>,
+    sites: Vec<Column>,
     idle: Vec<u32>,
     /// Whether a site may have been idle in some of the sums, and have moved in others.
     may_switch: bool,
     allows_dominant_site: bool,
+}
+
+/// One site's part in some sums.
+struct Column {
+    weights: Vec<u32>,
+    is_protected: bool,
+    is_reblurred: bool,
 }
 
 impl<T: Ord + Copy> UpdateSums<T> {
@@ -70,9 +78,7 @@ impl<T: Ord + Copy> UpdateSums<T> {
     /// Whether the `next` sum and the opened ones could be combined into little more than one protected site's update.
     /// With `idle` left open, it says whether that is so whatever the count turns out to be.
     pub fn expose_a_site(&self, next: &Updates<T>, exempt: &BTreeSet<T>) -> bool {
-        if next.is_zero()
-            || self.known().any(|sum| sum.weights == next.weights && sum.is_steady(next, exempt))
-        {
+        if next.is_zero() || self.known().any(|sum| sum.is_sent_again_as(next, exempt)) {
             return false;
         }
         let is_in_the_way = |sum: &OpenedUpdates<T>| match sum {
@@ -89,9 +95,10 @@ impl<T: Ord + Copy> UpdateSums<T> {
             || !exempt.is_empty() && self.have_an_exposing_combination(next, exempt, true)
     }
 
-    /// Whether the site had another weight in some opened sum.
+    /// Whether the site had another weight or another blur in some opened sum.
     pub(super) fn has_changed(&self, site: &T, weight: u32) -> bool {
-        self.known().any(|sum| sum.weights.get(site).is_some_and(|&before| before != weight))
+        self.known()
+            .any(|sum| sum.reblurred.contains(site) || sum.weights.get(site).is_some_and(|&it| it != weight))
     }
 
     /// Whether a term of this size is hidden by the sites that only the `next` sum has, which no combination can cancel.
@@ -124,12 +131,14 @@ impl<T: Ord + Copy> UpdateSums<T> {
         let sums = || known.iter().copied().chain([next]);
         let sites = BTreeSet::from_iter(sums().flat_map(|sum| sum.weights.keys()));
         let column = |site: &T| Vec::from_iter(sums().map(|sum| sum.weights.get(site).copied().unwrap_or(0)));
-        let sites = sites.into_iter().map(|site| (column(site), !exempt.contains(site)));
-        let sites = Vec::from_iter(sites.filter(|&(_, is_protected)| is_protected || with_exempt));
+        let sites = sites.into_iter().filter(|site| with_exempt || !exempt.contains(site));
+        let sites = Vec::from_iter(sites.map(|site| (site, column(site))));
         let is_exposing = |members: &[usize], budget: &Budget| {
             let picked = || members.iter().copied().chain([known.len()]);
-            let pick = |(weights, is_protected): &(Vec<u32>, bool)| {
-                (Vec::from_iter(picked().map(|sum| weights[sum])), *is_protected)
+            let pick = |(site, weights): &(&T, Vec<u32>)| Column {
+                weights: picked().map(|sum| weights[sum]).collect(),
+                is_protected: !exempt.contains(site),
+                is_reblurred: members.iter().any(|&sum| known[sum].reblurred.contains(site)),
             };
             let idle = members.iter().map(|&sum| known[sum].idle.or(next.idle)).chain([next.idle]);
             let family = Family {
@@ -138,7 +147,7 @@ impl<T: Ord + Copy> UpdateSums<T> {
                 may_switch: members.iter().any(|&sum| !known[sum].is_steady(next, exempt)),
                 allows_dominant_site: self.allows_dominant_site,
             };
-            let columns = family.sites.iter().map(|(weights, _)| &weights[..]);
+            let columns = family.sites.iter().map(|site| &site.weights[..]);
             for_each_extreme(members.len() + 1, columns, budget, &mut |factors| {
                 family.exposes_a_site(factors)
             })
@@ -155,12 +164,16 @@ impl<T: Ord> Updates<T> {
     /// A sum on the newest pass through its step. A site with no weight only scores, and has no term.
     pub fn new(mut weights: BTreeMap<T, u32>, idle: Option<u32>) -> Self {
         weights.retain(|_, weight| *weight > 0);
-        Self { weights, idle, is_repeated: false }
+        Self { weights, idle, is_repeated: false, reblurred: BTreeSet::new() }
     }
 
     /// Whether no site moved. Such a sum shows nothing, and cancels nothing.
     pub fn is_zero(&self) -> bool {
         self.idle.is_some_and(|idle| idle as usize >= self.weights.len())
+    }
+
+    fn is_sent_again_as(&self, next: &Self, exempt: &BTreeSet<T>) -> bool {
+        self.weights == next.weights && self.reblurred.is_empty() && self.is_steady(next, exempt)
     }
 
     /// Whether each site is taken to move in the `next` sum exactly if it moved in this one. With idle sites, that is
@@ -177,9 +190,9 @@ impl<T: Ord> Updates<T> {
 impl Family {
     /// Whether the sums, multiplied by these factors and added up, could be little more than one protected site's update.
     fn exposes_a_site(&self, factors: &[f64]) -> bool {
-        let terms = Vec::from_iter(self.sites.iter().map(|(weights, _)| self.term(weights, factors)));
+        let terms = Vec::from_iter(self.sites.iter().map(|site| self.term(site, factors)));
         let has_a_term_of = |sum: usize| {
-            self.sites.iter().zip(&terms).any(|((weights, _), term)| weights[sum] > 0 && term.if_moving > 0.0)
+            self.sites.iter().zip(&terms).any(|(site, term)| site.weights[sum] > 0 && term.if_moving > 0.0)
         };
         let idle: u32 = (0..factors.len()).filter(|&sum| has_a_term_of(sum)).map(|sum| self.idle[sum]).sum();
         // At worst the largest terms are the idle sites', and that of a site which takes its own part off.
@@ -188,20 +201,23 @@ impl Family {
         largest_first.sort_unstable_by(|a, b| b.total_cmp(a));
         let (largest, rest) = largest_first.split_at((lost + 1).min(terms.len()));
         let (last_of_largest, rest) = (largest.get(lost).copied().unwrap_or(0.0), rest.iter().sum::<f64>());
-        self.sites.iter().zip(&terms).any(|((_, is_protected), term)| {
+        self.sites.iter().zip(&terms).any(|(site, term)| {
             // A site does not hide itself, so one of the rest gives its place to the last of the largest.
             let cover = rest + (last_of_largest - term.if_moving).max(0.0);
-            *is_protected && term.at_most > 0.0 && !is_hidden(term.at_most, cover, self.allows_dominant_site)
+            site.is_protected
+                && term.at_most > 0.0
+                && !is_hidden(term.at_most, cover, self.allows_dominant_site)
         })
     }
 
-    fn term(&self, weights: &[u32], factors: &[f64]) -> Term {
-        let parts = || weights.iter().zip(factors).map(|(&weight, factor)| f64::from(weight) * factor);
+    fn term(&self, site: &Column, factors: &[f64]) -> Term {
+        let parts = || site.weights.iter().zip(factors).map(|(&weight, factor)| f64::from(weight) * factor);
         let (whole, scale) = (parts().sum::<f64>(), parts().map(f64::abs).sum::<f64>());
         let size = |term: f64| if term.abs() > ROUNDING * scale { term.abs() } else { 0.0 };
         let without_parts_of_sign = |sign: f64| {
-            let may_be_missing =
-                |&(part, &idle): &(f64, &u32)| self.may_switch && idle > 0 && part * sign > 0.0;
+            let may_be_missing = |&(part, &idle): &(f64, &u32)| {
+                (site.is_reblurred || self.may_switch && idle > 0) && part * sign > 0.0
+            };
             size(whole - parts().zip(&self.idle).filter(may_be_missing).map(|(part, _)| part).sum::<f64>())
         };
         Term { if_moving: size(whole), at_most: without_parts_of_sign(1.0).max(without_parts_of_sign(-1.0)) }
@@ -212,7 +228,7 @@ impl Family {
 struct Term {
     /// If it moved in every sum that counted it.
     if_moving: f64,
-    /// If it was idle in just those sums that leave the most of it.
+    /// If it was idle in just those sums that leave the most of it. Another blur can leave as much.
     at_most: f64,
 }
 

@@ -4,12 +4,15 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-/// Each site's declared weight in each *period*. A period lasts until an opened sum has a site with a new weight.
+/// Each site's declared weight in each *period*. A period lasts until an opened sum has a site with a new weight, or a
+/// site gets a new key.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct WeightHistory {
     period: u32,
     /// By the site's number, each of its weights with the first period that had it.
     changes: BTreeMap<u32, Vec<(u32, u32)>>,
+    /// The first period of each site's latest key, if it has had another.
+    new_keys: BTreeMap<u32, u32>,
 }
 
 impl WeightHistory {
@@ -25,6 +28,15 @@ impl WeightHistory {
             }
         }
         self.period
+    }
+
+    pub fn note_new_key(&mut self, site: u32) {
+        self.period += 1;
+        self.new_keys.insert(site, self.period);
+    }
+
+    pub fn has_new_key_since(&self, site: u32, period: u32) -> bool {
+        self.new_keys.get(&site).is_some_and(|&since| since > period)
     }
 
     pub fn weight(&self, site: u32, period: u32) -> Option<u32> {

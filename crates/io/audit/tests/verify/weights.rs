@@ -32,6 +32,18 @@ fn a_cap_for_a_weight_that_the_site_did_not_declare_is_rejected() {
     assert_eq!(story.flaw(), Some(Flaw::TwoWeights(name("a"))));
 }
 
+/// Site d never uploads, so no other line has its weight, and its signed dealing is not in the log.
+#[test]
+#[should_panic(expected = "known issue: cap-weights-unproven")]
+fn a_cap_for_the_invented_weight_of_an_absent_site_is_rejected() {
+    let mut story = lowered(Story::new(), 100, 100);
+    let position = story.position("3 cohort") - 1;
+    let Step::Record(event) = &mut story.events[position].1 else { unreachable!() };
+    let Event::CapLowered { weights, .. } = &mut **event else { unreachable!() };
+    weights.insert(name("d"), 5000);
+    assert!(story.flaw().is_some(), "known issue: cap-weights-unproven: the log verifies");
+}
+
 #[test]
 fn a_cap_that_changes_between_two_sums_on_one_model_is_rejected() {
     let story = lowered(retry("a b c e", |_| Vec::new()), 1800, 100);
