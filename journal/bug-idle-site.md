@@ -3,7 +3,7 @@
 **This bug is open.**
 
 **How it shows.** [An attack on the proven uploads](attacking-the-proven-uploads.md) found it. A hostile site proves an update of zeros, under a weight with which the cohort is just balanced, such as 80 beside six sites of 2.
-Each round is aborted, and nobody is named. The reason is `one_site_outweighs`, or `too_few_moved` if under three sites moved or more than `colluders` did not.
+Each round is aborted, and nobody is named. The reason is `one_site_outweighs`, or `too_few_moved` if under three sites moved.
 
 **The cause.** The nodes learn that one site kept still, but not which. If it was a light one, the sum would be little more than the heavy site's update. A lower cap on weights mends that at the cost of one round.
 But the cap may not fall once a sum has been opened on this model, or below the charter's `least_weight_cap`.
@@ -15,6 +15,8 @@ But the cap may not fall once a sum has been opened on this model, or below the 
 
 **What we built and took back.** In commit `f90316c6`, idle sites that had kept a sum closed withdrew from the next rounds, and any site that stayed was taken to have moved. The attack then cost one round in place of ten of ten.
 An independent review played five sites of which three were idle, under an honest coordinator. The audit log named each of the three, and so published their whole updates, which breaks the frozen promise B8. A crafted model could turn that into a test for one patient. A wait is the lesser harm.
+
+Since [the gate](one-gate.md) counts idle sites, a site that moved in a lost sum and is idle in its retries also holds a study that has no sites to spare, whatever the weights.
 
 **The way on.** The root signs a waiver for every site of the opened sum, or a permit for a lower cap. [The runbook](../docs/runbook.md#unequalweights) has both. A study that counts only three sites needs a fourth.
 

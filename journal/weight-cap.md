@@ -14,6 +14,8 @@ Hospitals of 5,000, 3,000 and 500 records never saved a version, and nor would 3
 We built the last. [The protocol](../docs/protocol.md#the-cap-on-weights) has its rules. Both consortia above now count every hospital from their first version, with no round aborted for the weights.
 The price is the estimate: the five hospitals count for 800, 800, 800, 600 and 400. One round in which the middle-sized hospitals are away lowers the cap for the rest of the study.
 
+Since release 0.5.0 the cap [may rise again](raising-the-cap.md), and [longer combinations are weighed](one-gate.md).
+
 ## Decisions on the way
 
 - **The cap also falls after a lopsided seal.** With cohorts alone, accomplices could balance a false weight in their deals and then send nothing, in every round. The heaviest of lopsided weights is at least nine times the third heaviest, so from 20,000 the cap can fall only four times. That bound replaces the old rule's misses, its longer set-ups and its special invitations.

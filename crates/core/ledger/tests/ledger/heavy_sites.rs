@@ -49,6 +49,14 @@ fn the_cap_does_not_rise_if_that_would_show_a_heavy_site() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: cap-stays-low")]
+fn one_passing_absence_does_not_lower_the_cap_of_a_lone_heavy_site_for_good() {
+    let all = &JUST_BALANCED[..];
+    let caps = caps_of(&mut long_study(7, 4, |_| {}), &[all, &all[..4], all, all, all]);
+    assert!(caps[4].is_none(), "known issue: cap-stays-low: the caps are {caps:?}");
+}
+
+#[test]
 fn a_cohort_that_stays_lopsided_keeps_one_cap() {
     assert_eq!(caps_of(&mut long_study(7, 4, |_| {}), &[&LOPSIDED[..]; 4]), [Some(5); 4]);
 }

@@ -1,0 +1,41 @@
+# One gate for every sum that is opened
+
+**The problem.** Independent tests of 0.4.0 got one site's update, at a cosine of 0.999 or more, from two sums on one model in nine ways:
+[after a scoring round](bug-restore-loses-clipping.md), [after its samples changed or beside idle sites](bug-terms-differ.md), [across an upgrade](bug-old-sums-unweighed.md), [under another blur](bug-blur-changes.md), and [after a backup was restored](bug-restarted-study-no-waiver.md).
+The retry rule compared sets of sites. But a site's term also depends on its weight, its clipping, its blur and whether it moved. The clipping was kept alike only by copying a value ahead, in four places.
+
+**The design.** For each opened sum the ledger keeps its weights, its cap, its clipping and its count of idle sites. `OpenedSums::admit` compares a new sum with that record at the entry that would open it, on every replica, and aborts the round if it must.
+The scheduler, `status` and `audit verify` build the same `Rule` through `OpenedTerms::weigh`. [The protocol](../docs/protocol.md#sums-of-updates) has the rules.
+
+## Which combinations are checked
+
+A combination gives each sum a factor. "One term is nine times the others" is linear in the factors until some term changes its sign, so the worst case cancels as many sites as it can. With `m` sums we try each choice of `m - 1` groups of sites to cancel.
+That is exact for the weights, and includes the old test of pairs. A test draws 600,000 other combinations of allowed sums, and finds none that is lopsided. Idle sites are judged at the same points, which we have not proved to be the worst for them.
+
+| Option | Why not |
+|---|---|
+| Add each changed weight to the difference of two sums, as the report proposed | It misses other factors. If all weights grow by a tenth but one, cancelling the many leaves the one. It also misses three sums together |
+| One projection, which gives each site's best cosine | It does not say which sites to set aside as idle. It would also forbid every retry after a sum that is only just balanced |
+| Refuse whatever the search cannot finish | A large study would wait for the root after a few rejected models. Beyond the limit, long combinations are checked by their sets alone |
+
+These options were weighed on paper, and not built.
+
+## Decisions on the way
+
+- **A retry by the same sites with as many idle ones is taken to have the same idle sites.** Otherwise a study with one idle site would wait for the root after every sum that is too coarse. [What that leaves open](bug-idle-sites-swap.md) is seen only by the nodes. A step that is repeated after a restore gets no such trust, because every reader sees both sums.
+  Our first form gave that trust to any two sets with equal counts. That would miss one site going idle as an idle one leaves.
+- **The count of clipped sites is not compared.** Under one bound it changes only if a site's update has changed by a large factor, and [the sum with the outlier shows it anyway](bug-large-update-shows.md). Comparing it would make a study wait for ever once a faulty trainer is mended.
+- **The idle sites are known only after the seal.** So the seal checks what holds for any count. After a refusal the leader expects that count, and chooses other sites. If none will do, it keeps trying rounds while `status` shows the wait, since only a round can show that the site moves again.
+- **The counts are logged only with a second sum on a model.** Every hospital reads the log, and counts for every round would let it work out who is idle.
+- **The same sites do not repeat a step with their earlier weights.** That would avoid a waiver. But the invitation and the context are signed and have no room for it, and the mean would not have the weights that the sites declared.
+- **Weights are stored as changes,** so a study whose sites keep their samples still has one record for all its steps.
+
+## What it costs
+
+[`histories.rs`](../crates/core/ledger/tests/ledger/histories.rs) plays histories of twelve rounds among sites of 100 to 3,000 samples. They are far rougher than any real study: each round has a restore with a chance of 1 in 6, a changed weight or idle site with 1 in 8 each, and a rejected model with 1 in 4.
+The attacker projects each site's update on the opened sums, and counts a leak beyond what the rule's nine tenths allow. It leaves out two sites that swap idleness within a step, and an update that dwarfs the others.
+
+NUMBERS
+
+The new waits are those after a changed weight, a new key or an idle site. In the histories without any of those, going back needs `--same-sites` as before.
+Going back to before an upgrade now needs a waiver with names. A lost sum at the upgrade needs none.
