@@ -10,6 +10,7 @@
 | A `--validate` run that was broken off kept running (X7). | It runs in a process group under the same watchdog as a trainer. |
 | A program that could not start a thread, or write its output, panicked (K76). | It says so, and exits with 1. |
 | `cluster add` waited for ever for a node that never started (K77). | It ends once that node has been silent for ten times `--timeout`, and says that the change goes on. |
+| Without a leader, a command reported only the last node's answer, which could be "it is an aggregator". | It reports each node's. |
 
 The review proposed a hook that stops the node at any panic outside a request's handler. But handlers pass work to other threads, so a hook cannot tell whose panic it is, and one bad request could stop every node. A panic while a version is made is still retried for a like reason: it would stop each leader in turn, for one study's sake. It now shows in `status`.
 A failing leader hands over only to a replica that has not failed yet. Otherwise a round that nobody can finish would cost the other studies an election every ten seconds.

@@ -84,7 +84,7 @@ def wrong_folder(stage: Stage) -> None:
 
 @episode
 def backup_of_an_empty_cluster(stage: Stage) -> None:
-    """No data folder is mounted, so the nodes form a new cluster. The nightly backup runs as usual."""
+    """No data folder is mounted, and an operator has a new cluster formed. The nightly backup runs."""
     stage.begin(3, [Trial("adam", 5, 4, optimizer=ADAM)])
     stage.pause("adam")
     back_up(stage, "backup")
@@ -94,6 +94,8 @@ def backup_of_an_empty_cluster(stage: Stage) -> None:
     stage.is_elsewhere = True
     for node in stage.nodes:
         Path(f"data-{node}").rename(f"unmounted-{node}")
+        Path(f"data-{node}").mkdir(mode=0o700)
+        Path(f"data-{node}/accept-loss").touch()
     stage.start(*stage.nodes)
     shutil.copytree("operator", "nightly", ignore=shutil.ignore_patterns("seen-version-*"))
     stage.run("cluster", "wait", "--kit", "nightly")
@@ -103,6 +105,7 @@ def backup_of_an_empty_cluster(stage: Stage) -> None:
     for node in stage.nodes:
         shutil.rmtree(f"data-{node}")
         Path(f"unmounted-{node}").rename(f"data-{node}")
+        Path(f"data-{node}/accept-loss").touch()
     time.sleep(3)
     stage.is_elsewhere = False
     stage.start(*stage.nodes)

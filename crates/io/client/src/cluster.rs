@@ -1,6 +1,7 @@
 //! The cluster as one thing, for readers and operators.
 
 use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -200,7 +201,8 @@ impl Client {
         let Some(nodes) = &self.nodes else {
             return Err(Error::Rejected("the kit lists no nodes; add them to its cluster.toml".into()));
         };
-        let (deadline, mut route, mut failures) = (Instant::now() + self.timeout, Route::new(nodes), 0);
+        let (deadline, mut route, mut troubles) =
+            (Instant::now() + self.timeout, Route::new(nodes), Vec::new());
         loop {
             let trouble = match route.attempt_without_poll(|node| node.within(limit, attempt(node))).await {
                 Ok(answer) => {
@@ -211,12 +213,13 @@ impl Client {
                 Err(verdict) => return Err(verdict),
             };
             self.try_another_behind_a_balancer();
-            failures += 1;
+            troubles.push(trouble);
             // The timeout is checked only between passes, so every node gets a try however short it is.
-            if failures < nodes.links().len() {
+            if troubles.len() < nodes.links().len() {
                 continue;
             }
-            failures = 0;
+            // The last node alone may say nothing of the cause, as when it is an aggregator.
+            let trouble = Vec::from_iter(BTreeSet::from_iter(troubles.drain(..))).join("; ");
             if Instant::now() >= deadline {
                 return Err(Error::Unavailable(format!(
                     "the coordinator is unavailable ({trouble}); check that a majority of its replicas is running"

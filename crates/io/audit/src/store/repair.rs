@@ -2,9 +2,9 @@
 
 use std::io::{self, ErrorKind};
 
-use super::AuditStore;
 use super::index::{Index, Position};
 use super::read::leads_to;
+use super::{AuditStore, Damaged};
 use crate::line::read_line;
 
 /// The first place where the files are wrong.
@@ -31,17 +31,26 @@ impl AuditStore {
         })
     }
 
-    /// Mends the damage if it is only to a newline, which needs no peer. Says whether it was.
+    /// Mends the damage if it is only to a newline or to the index, which needs no peer. Says whether it was.
     pub fn repair_alone(&self, Damage(start): &Damage) -> io::Result<bool> {
-        let _reading = self.begin_reading();
-        self.files.mend_newline(start)
+        let (_reading, tip) = self.begin_reading();
+        if self.files.mend_newline(start)? {
+            return Ok(true);
+        }
+        let are_lines_sound = self.files.hash_lines(start, tip.seq())? == tip;
+        if are_lines_sound {
+            self.files.reindex(start, tip.seq())?;
+            self.files.sync()?;
+        }
+        Ok(are_lines_sound)
     }
 
     /// Durably overwrites the log from the damage on with a peer's [`AuditStore::lines`]. More damage may follow, so
     /// look again.
     ///
     /// Nothing is written unless the lines are proved to belong under the root in memory, which is the
-    /// ledger's. The proof uses a few hashes of later lines; if those are damaged too, offer more lines.
+    /// ledger's. The proof uses a few hashes of later lines, or else those lines themselves. If both are damaged too, the
+    /// error is `InvalidInput`, and more lines should be offered.
     pub fn repair(&self, Damage(start): &Damage, peer_lines: &[u8]) -> io::Result<()> {
         let (_reading, tip) = self.begin_reading();
         let (mut end, mut records) = (start.clone(), Vec::new());
@@ -50,7 +59,12 @@ impl AuditStore {
             end.advance(&line, &mut records);
         }
         let repaired = Index { patch_from_seq: start.seq(), patch: &records, ..self.index() };
-        if end == *start || !leads_to(&repaired, end.seq(), &end.frontier.root(), &tip)? {
+        let is_proven = || match leads_to(&repaired, end.seq(), &end.frontier.root(), &tip) {
+            Ok(true) => Ok(true),
+            Err(error) if !Damaged::caused(&error) => Err(error),
+            _ => Ok(self.files.hash_lines(&end, tip.seq())? == tip),
+        };
+        if end == *start || !is_proven()? {
             let message = format!(
                 "cannot prove that the audit lines offered from seq {} are right; fetch more, or ask another node",
                 start.seq()

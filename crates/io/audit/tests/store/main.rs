@@ -286,3 +286,26 @@ fn a_damaged_newline_is_mended_without_a_peer() {
         assert_eq!(node.files(), whole);
     }
 }
+
+#[test]
+fn damage_at_both_ends_of_the_index_is_mended_while_the_node_runs() {
+    for is_a_line_spoiled in [false, true] {
+        let node = Node::with(&log(100));
+        let whole = node.files();
+        node.edit("audit.index", |bytes| {
+            let len = bytes.len();
+            bytes[..40].fill(0);
+            bytes[len - 200..].fill(0);
+        });
+        if is_a_line_spoiled {
+            node.spoil_line(1);
+        }
+        while let Some(damage) = node.store.find_damage().unwrap() {
+            if !node.store.repair_alone(&damage).unwrap() {
+                assert!(is_a_line_spoiled, "it has every line itself");
+                node.store.repair(&damage, &text(&log(damage.seq() + 3)[damage.seq() as usize..])).unwrap();
+            }
+        }
+        assert_eq!(node.files(), whole);
+    }
+}
