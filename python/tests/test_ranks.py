@@ -141,17 +141,32 @@ def test_shards_pool_ones_into_exactly_one_and_rounded_shares_into_an_exact_shar
         agent.finish()
 
 
-def test_a_child_of_rank_0_does_not_send_one_shards_figures_as_the_sites(model):
+def test_what_a_child_of_rank_0_sends_is_pooled_and_compared_with_the_other_ranks(model):
     script = """
         for task in wardround.connect(samples=1, sharded=True):
             task.report(alarms=5)
+            task.add(total=1)
             if rank == 0:
                 with multiprocessing.Pool(1) as pool:
-                    pool.apply(task.submit, [moved(task)])
+                    pool.apply(task.evaluate, [[1, 0], [0.75, 0.25]])
+                    pool.apply(task.submit, [moved(task, task.settings["step"])])
+            else:
+                task.evaluate([1], [0.5])
+                task.submit(moved(task))
     """
     with ranks(script) as agent:
-        agent.give(model, metrics={"alarms": "sum"})
-        assert "in the process that runs the loop" in agent.receive()["message"]
+        for step in 0.25, 0.5:
+            sums = {"total": {"shape": [], "limit": 9}}
+            agent.give(model, {"step": step}, metrics={"alarms": "sum"}, sums=sums)
+            assert agent.receive()["measurement"] == {"value": 15}
+            assert agent.receive()["floats"].tolist() == [0.75, 0.5, 0.5, 0.25]
+            assert json.loads(agent.stream.readline())["kind"] == "sum"
+            assert np.frombuffer(agent.stream.read(8)).tolist() == [3]
+            if step == 0.25:
+                assert agent.update().tolist() == [0.25] * 5
+            else:
+                assert "did not train together" in agent.receive()["message"]
+        agent.finish()
 
 
 def test_ranks_that_declare_different_samples_are_told_about_shards(model):

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import atexit
 import contextlib
+import logging
 import os
 import socket
 import threading
@@ -21,7 +22,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ._link import AgentError, Link, Offer, Payload, Question, arrays_in
-from ._meeting import Meeting
+from ._meeting import Meeting, call_first_rank
 from ._pooling import Message, have_undeclared_shards, site_figures
 from ._sketch import Sketch, first_difference
 from ._turns import Turn, Turns
@@ -80,7 +81,7 @@ class FirstRank:
         self._is_finished = False
         self._failure: str | None = None
         self._process = os.getpid()
-        meeting.listen(self._serve)
+        self._notice = meeting.listen(self._serve)
         atexit.register(self._wait_for_last_answer)
 
     def ask(self, samples: int, sharded: bool) -> tuple[Offer, _FirstTurn] | None:
@@ -98,8 +99,8 @@ class FirstRank:
         with self._changed:
             self._round, self._is_finished = _Round(*given) if given else None, not given
             self._hand_out()
-            has_shards = sharded and len(self._ranks) > 1
-        return (given[0], _FirstTurn(self, given[1], self._ranks[0].figures, has_shards)) if given else None
+            notice = self._notice if len(self._ranks) > 1 else None
+        return (given[0], _FirstTurn(self, given[1], self._ranks[0].figures, notice)) if given else None
 
     def send_exception(self, message: str) -> None:
         self._fail(message)
@@ -144,6 +145,8 @@ class FirstRank:
         link, rank = Link(connection), None
         try:
             request = link.receive()
+            if request["kind"] == "child":
+                return self._serve_child(link, request)
             number = request["rank"]
             with self._changed:
                 if number in self._ranks:
@@ -165,6 +168,18 @@ class FirstRank:
         except AgentError:
             if rank:
                 self._note_end(rank, f"ConnectionError: rank {number} has ended before the study did")
+
+    def _serve_child(self, link: Link, request: dict[str, Any]) -> None:
+        """Takes one message from a child process of rank 0, as if this process had sent it."""
+        kind = request["message"]
+        dtype = np.float64 if kind in _FIGURES else np.uint8
+        payload = [np.frombuffer(link.read(size), dtype) for size in request["sizes"]]
+        with self._changed:
+            first, round = self._ranks[0], self._round
+            is_in_time = bool(round and round.turn.number == request["turn"] and first.is_training)
+            if is_in_time:
+                self._take(first, Message(kind, payload, request["fields"]))
+        link.send("taken", is_in_time=is_in_time)
 
     def _welcome(self, rank: _Rank, link: Link) -> None:
         """A rank that comes late gets the task that is under way. Lightning starts its ranks that late."""
@@ -260,28 +275,32 @@ class FirstRank:
 
 
 class _FirstTurn:
-    """Where rank 0's task sends its results. In a child process of rank 0, they go straight to the agent."""
+    """Where rank 0's task sends its results.
+
+    A child process hands them to the loop's process, which has the other ranks' parts and is reached by the
+    `notice`. If there are no other ranks, it sends them straight to the agent.
+    """
 
     sends_weights = True
 
-    def __init__(self, first: FirstRank | None, turn: Turn, figures: list[Message], has_shards: bool) -> None:
-        self._first, self._turn, self._figures, self._has_shards = first, turn, figures, has_shards
+    def __init__(
+        self, first: FirstRank | None, turn: Turn, figures: list[Message], notice: str | None
+    ) -> None:
+        self._first, self._turn, self._figures, self._notice = first, turn, figures, notice
 
     @property
     def has_ranks(self) -> bool:
-        return (first := self._current()) is not None and len(first._ranks) > 1
+        return len(first._ranks) > 1 if (first := self._current()) else self._notice is not None
 
     def send(self, kind: str, *payload: Payload, **fields: Any) -> None:
         if first := self._current():
             with first._changed:
                 if self._current():
                     return first._take(first._ranks[0], Message(kind, payload, fields))
-        # Only the loop's own process has the other ranks' parts.
-        if (kind == "sum" or self._has_shards) and not self.has_news():
-            raise RuntimeError(
-                "with several ranks, report and submit in the process that runs the loop, "
-                "so that the ranks' figures and named sums can be pooled"
-            )
+        if self._notice and not self.has_news():
+            return self._hand_over(self._notice, kind, list(arrays_in(*payload)), fields)
+        if kind == "sum" and not self.has_news():
+            raise RuntimeError("with several ranks, submit named sums in the process that runs the loop")
         for figure in self._figures if kind == "update" else ():
             self._turn.send(figure.kind, *figure.payload, **figure.fields)
         if kind != "sketch":
@@ -294,6 +313,13 @@ class _FirstTurn:
         first = self._current()
         return first._decide(question, number, proposed) if first else proposed
 
+    def _hand_over(self, notice: str, kind: str, arrays: list[NDArray[Any]], fields: dict[str, Any]) -> None:
+        with call_first_rank(notice, "a child process") as connection:
+            link, sizes = Link(connection), [array.nbytes for array in arrays]
+            link.send("child", *arrays, message=kind, fields=fields, sizes=sizes, turn=self._turn.number)
+            if not link.receive()["is_in_time"]:
+                logging.getLogger("wardround").warning("dropping a late %s: the task is over", kind)
+
     def _current(self) -> FirstRank | None:
         """Rank 0, unless this is another process or the loop has gone on."""
         first = self._first
@@ -303,7 +329,7 @@ class _FirstTurn:
         return first if is_current else None
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _FirstTurn, (None, self._turn, self._figures, self._has_shards)
+        return _FirstTurn, (None, self._turn, self._figures, self._notice)
 
 
 def _drained(arrays: deque[NDArray[Any]]) -> Iterator[NDArray[Any]]:

@@ -60,8 +60,8 @@ class Meeting:
             return Meeting(0, None, _LOOPBACK, _Environment()) if _has_network() else None
         return meeting
 
-    def listen(self, serve: Callable[[socket.socket], None]) -> None:
-        """Calls `serve` in a new thread for each process that knows the secret."""
+    def listen(self, serve: Callable[[socket.socket], None]) -> str:
+        """Calls `serve` in a new thread for each process that has the notice, which it posts and returns."""
         if self.host != _LOOPBACK and socket.has_dualstack_ipv6():
             server = socket.create_server(("", 0), family=socket.AF_INET6, dualstack_ipv6=True)
         else:
@@ -83,7 +83,8 @@ class Meeting:
                 threading.Thread(target=greet, args=(server.accept()[0],), daemon=True).start()
 
         threading.Thread(target=accept, name="wardround-ranks", daemon=True).start()
-        self.board.post(f"{self.host} {server.getsockname()[1]} {secret}")
+        self.board.post(notice := f"{self.host} {server.getsockname()[1]} {secret}")
+        return notice
 
     def note_arrivals(self, count: int) -> None:
         """Removes the file once all ranks have come, so that a job which is killed later leaves none."""
@@ -97,16 +98,20 @@ class Meeting:
             if time.monotonic() > deadline:
                 raise AgentError("rank 0 has not called wardround.connect(); every rank must run the loop")
             time.sleep(_LOOK_EVERY_S)
-        host, port, secret = notice.split()
-        try:
-            first = socket.create_connection((host, int(port)), _GREETING_S)
-            first.sendall(secret.encode())
-        except OSError as error:
-            raise AgentError(
-                f"rank {self.rank} cannot reach rank 0 at {host}:{port} ({error}); "
-                "see whether rank 0 has ended, or a firewall lies between them"
-            ) from error
-        return _prepared(first)
+        return call_first_rank(notice, f"rank {self.rank}")
+
+
+def call_first_rank(notice: str, caller: str) -> socket.socket:
+    host, port, secret = notice.split()
+    try:
+        first = socket.create_connection((host, int(port)), _GREETING_S)
+        first.sendall(secret.encode())
+    except OSError as error:
+        raise AgentError(
+            f"{caller} cannot reach rank 0 at {host}:{port} ({error}); "
+            "see whether rank 0 has ended, or a firewall lies between them"
+        ) from error
+    return _prepared(first)
 
 
 def _through_pytorch() -> Meeting | None:
