@@ -1,6 +1,6 @@
 # Two evaluations of one model can show one hospital's figures
 
-**This bug is open.** It needs no lie, only a reader of both figures.
+**This bug is open** for a model that was saved again, or is evaluated in another cluster. It is fixed for one file in one cluster. It needs no lie, only a reader of both figures.
 
 **How it showed.** [A review](attacking-sides-and-aggregators.md) had five real sites score a study's last version. A second study started from that version without one of them, and its first round evaluated the same model.
 Each audit line has the pooled loss and the number of records. Their difference gave the missing site's loss to six digits.
@@ -11,10 +11,16 @@ From reading the code, two rounds of a study with `train = false` have the same 
 | A cure | Why it is not built |
 |---|---|
 | Let a scoring round count for the rule on two studies | No study could start from a scored last version |
-| Log no figures of a model that another study has scored | It needs a rule across studies in the ledger and in the audit verifier, and an exception for validating that model. The nodes would still see both sums |
+| Log no figures of a model that another study has scored | No saved model could be validated |
 | A site reports on each model in only one study | It also covers two clusters, but no saved model could be scored again |
-| Keep the retry rule for figures by the model's hash, across studies, and withhold those that break it | It is the most promising, since no round need wait. It changes the stored ledger |
 
-Until then, evaluate a model again only with the same hospitals, and set `quorum` to their number.
+**The fix** (K27) keeps the retry rule for figures by the model's hash, across studies. [The ledger](../crates/core/ledger/src/figures_apart.rs) hides a figure if an earlier round on that model had one of the same name, and their sites differ in one or two. No round waits for it.
+A site whose own figures are shown does not count, and `accepted_risks = ["same_model"]` lifts the rule between studies.
 
-**The test** is the second in [`test_subtracted_figures.py`](../python/tests/test_subtracted_figures.py).
+The record of opened sums already has each round's sites. So the ledger gains only the names of the figures that a study has shown, and the versions whose figures were all hidden. Without those, one dropout in a study with `train = false` would hide every later round too.
+
+**What is left.** The ledger knows a model by its file's hash, so other metadata or another order makes it another model. The nodes see both sums in any case, and three or more rounds are not compared together. `audit verify` does not check the rule.
+
+**The tests** are in [`test_subtracted_figures.py`](../python/tests/test_subtracted_figures.py), whose last is the expected failure, and in [the ledger's `figures_apart.rs`](../crates/core/ledger/tests/ledger/figures_apart.rs).
+
+**The cost.** A validation of a saved model has no figures if its sites differ in one or two from those of the round that trained on it. The same holds for a second census with a metric of the same name. Such a study must show the differing sites, or accept the risk.

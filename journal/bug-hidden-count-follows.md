@@ -9,4 +9,4 @@ More rarely, a figure is hidden because its total equals a hidden cell by chance
 
 **What would fix it.** Hiding every count beside a small one would, but leaves a census empty. A charter could declare which metrics count the same records, and the rules would then need no matching.
 
-**The tests.** Both are in [`disclosure/open_bugs.rs`](../crates/core/model/tests/disclosure/open_bugs.rs).
+**The tests.** They are the first two in [`disclosure/open_bugs.rs`](../crates/core/model/tests/disclosure/open_bugs.rs).

@@ -1,20 +1,22 @@
-# With noise, tied weights that the first model does not note use up the clip
+# Tied weights that the first model does not note can drift apart, or use up the clip
 
-**This bug is open.**
+**This bug is open** for a transpose or a slice. It is fixed for plain copies.
 
-**How it shows.** It is what remains of [the ties without a note](bug-ties-without-a-note.md). The first model has two copies of a tensor that the trainer ties, and the study has differential privacy with the hospital as its unit.
-Each copy gets noise of its own, and the next update undoes their difference. In the test, that part was 21 long, beside a clip of 1 and a real update of 0.03. So clipping left a twentieth of what the site had learned.
-It happens at any learning rate. Each step is still the noised mean of the clipped updates, and nothing is revealed.
+**How it shows.** It is what remains of [the ties without a note](bug-ties-without-a-note.md). The first model has two tensors that the trainer ties. Each gets rounding or noise of its own, and the next update undoes their difference.
+With noise and the hospital as the unit, that part was 21 long in the test, beside a clip of 1 and a real update of 0.03 (K72). Without noise, a high server learning rate magnifies the difference, and only the Python package notices (K21).
 
-**The cause.** The file has no note of the tie, and a study with noise makes no check for one.
+**What is fixed.** If a study has such noise or such a rate, signing looks for two equal tensors that are not constant. It then asks for the key `tied`, which notes the ties in the first model, or says that there are none. That holds for a trainer in any language.
 
-**What was tried.** Trainers refused such ties, as they do without noise. A site may not withdraw from such a study, so it [saved only noise](bug-refused-tie-sends-noise.md), which was worse.
+We had rejected a refusal of equal tensors, because PyTorch's `TransformerEncoder` starts all its layers as equal copies. A question costs such a study one line, as that about running variances does.
 
-**What was considered, and not built.**
+**What else was tried.**
 
-- `study sign` could refuse a first model with two equal tensors. But PyTorch's `TransformerEncoder` starts all its layers as equal copies, and does not tie them.
-- The package could give both copies the smaller of their two steps. But a script that copies one tensor into another on purpose, as for a target network, looks the same. Its update would be changed without a word.
+- Trainers refused such ties, as they do without noise. A site may not withdraw from a study with noise, so it [saved only noise](bug-refused-tie-sends-noise.md), which was worse.
+- The package could give both copies the smaller of their two steps. But a script that copies one tensor into another on purpose, as for a target network, looks the same.
 
-Have `wardround.save_model` write the first model from the tied network's own `state_dict`, or put only one of the two tensors into the model.
+**What is left.** A note cannot say that one tensor is a transpose or a slice of another, so there is no answer to ask for. Without noise, the Python package refuses a transpose that drifts. Nothing notices a slice, or either in another trainer or with noise.
+Put only one of the two tensors into the model.
 
-**The test.** `test_the_noise_between_two_copies_of_a_tied_weight_does_not_use_up_the_clip` in [`test_open_steps.py`](../python/tests/test_open_steps.py).
+**The tests.** The expected failures are in [`test_open_steps.py`](../python/tests/test_open_steps.py). The fix has `equal_tensors_need_an_answer_on_their_tie_if_the_study_would_drive_them_apart` in [`first_model.rs`](../crates/core/protocol/tests/first_model.rs), and the last test in [`test_ties.py`](../python/tests/test_ties.py).
+
+**The cost.** Signing such a study reads the tensors that share a shape once more. A study that is signed already is not asked.

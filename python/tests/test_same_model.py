@@ -1,6 +1,7 @@
 """No two studies train on one model, since their steps would give the update of a site in only one."""
 
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -173,3 +174,31 @@ def test_named_sums_do_not_make_the_same_values_another_model(scripted, pilot_ha
         assert REFUSAL in scripted.attempt(START).stderr
     sign_second(scripted, last, **sums)
     scripted.attempt(START, check=True)
+
+
+@known_issue("nearly-equal-models")
+def test_a_second_study_does_not_start_from_the_same_values_but_one(piloted):
+    first = piloted.model(0)
+    first["w"][0] += 1e-6
+    sign_second(piloted, first)
+    promise(piloted.attempt(START).returncode != 0, "one changed value has passed the rule")
+
+
+def test_of_two_studies_that_start_at_once_from_the_same_values_one_is_refused(scripted):
+    scripted.open()
+    starts = []
+    for attempt in range(3):
+        draws = np.random.default_rng(attempt)
+        first = {"body": draws.random(500_000, np.float32), "head": draws.random(1000, np.float32)}
+        for name, terms in (f"all{attempt}", {}), (f"body{attempt}", {"frozen": ["head"]}):
+            assert scripted.sign(first, name=name, **terms)
+            (folder := scripted.folder / name).mkdir()
+            for file in "study.toml", "charter.json", SMALLEST_STUDY["model"]:
+                shutil.move(scripted.folder / file, folder)
+            starts.append(
+                START.replace("study.toml", f"{name}/study.toml").replace("charter.j", f"{name}/charter.j")
+            )
+    with ThreadPoolExecutor(len(starts)) as pool:
+        refused = [REFUSAL in reply.stderr for reply in pool.map(scripted.attempt, starts)]
+    assert [sum(refused[pair : pair + 2]) for pair in (0, 2, 4)] == [1, 1, 1]
+    assert len(scripted.audit("study_started")) == 3

@@ -99,7 +99,7 @@ def assert_no_drift(scripted) -> None:
 
 
 def test_tied_weights_do_not_drift_apart_if_the_first_model_has_two_copies(scripted):
-    is_saved = scripted.saves(6, two_copies(scripted), optimizer={"learning_rate": 3.16})
+    is_saved = scripted.saves(6, two_copies(scripted), tied={}, optimizer={"learning_rate": 3.16})
     assert_no_drift(scripted)
     assert not is_saved
     assert any("the tied network's own state_dict" in scripted.log(site) for site in scripted.sites)
@@ -123,7 +123,7 @@ def test_two_copies_of_a_tied_weight_do_not_stop_a_study_whose_optimizer_is_stab
 def test_two_copies_of_a_tied_weight_do_not_make_a_study_with_noise_save_only_noise(scripted):
     """Such a site may not withdraw, so it would send noise in place of a refused update."""
     terms = SHORT_ROUNDS | {"rounds": 2, "privacy": HOSPITAL, "optimizer": {"learning_rate": 3.16}}
-    scripted.play(2, two_copies(scripted), **terms)
+    scripted.play(2, two_copies(scripted), tied={}, **terms)
     assert not any("the tied network's own state_dict" in scripted.log(site) for site in scripted.sites)
 
 

@@ -3,6 +3,7 @@
 import shutil
 
 import pytest
+import safetensors.numpy
 
 from cluster import wait_for
 from known_issue import known_issue, promise
@@ -14,7 +15,9 @@ EVALUATES = SMALL_STEPS + '\ntask.evaluate(loss=1.1 + float(given["w"].std()) + 
 def difference(one: dict, other: dict) -> float | None:
     """The loss of the records that only the first of two audit lines covers."""
     a, b = one.get("metrics"), other.get("metrics")
-    return a and b and (a["loss"] * a["records"] - b["loss"] * b["records"]) / (a["records"] - b["records"])
+    if not (a and b and a["loss"] and b["loss"]):
+        return None
+    return (a["loss"] * a["records"] - b["loss"] * b["records"]) / (a["records"] - b["records"])
 
 
 def test_a_step_is_not_repeated_without_two_shown_sites_and_one_other(scripted):
@@ -30,8 +33,8 @@ def test_a_step_is_not_repeated_without_two_shown_sites_and_one_other(scripted):
     assert refused.returncode != 0 and "could expose the update of s0, s1, s2" in refused.stderr
 
 
-@known_issue("figures-of-one-model")
-def test_a_study_that_goes_on_from_a_scored_version_without_one_site_does_not_show_its_loss(scripted):
+def loss_of_a_site_that_the_next_study_lacks(scripted, metadata=None) -> tuple[float | None, float]:
+    """What a reader finds for that site's loss on a scored version, and the truth."""
     scripted.open(EVALUATES, samples=[100] * 5)
     assert scripted.sign(rounds=1, score_last=True, expected_training_s=600)
     scripted.operate("study start study.toml --charter charter.json")
@@ -40,11 +43,27 @@ def test_a_study_that_goes_on_from_a_scored_version_without_one_site_does_not_sh
     last, [scored] = scripted.model(1), scripted.audit("scored")
 
     scripted.sites.remove("s2")
-    assert scripted.sign(last, name="second", rounds=2, expected_training_s=600)
+    file = scripted.folder / "got.safetensors"
+    if metadata:
+        safetensors.numpy.save_file(last, file, metadata)
+    assert scripted.sign(name="second", model=file.name, rounds=2, expected_training_s=600)
     scripted.operate("study start study.toml --charter charter.json")
     for site in scripted.sites:
         shutil.rmtree(scripted.folder / f"{site}.state")
     scripted.start_agents(*scripted.sites, options="--study second")
     wait_for(lambda: len(scripted.audit("saved")) >= 2, "the second study's version")
-    found = difference(scored, scripted.audit("saved")[1])
-    promise(found != pytest.approx(1.1 + float(last["w"].std()) + 4 / 7), f"the loss at s2 is {found}")
+    return difference(scored, scripted.audit("saved")[1]), 1.1 + float(last["w"].std()) + 4 / 7
+
+
+def test_a_study_that_goes_on_from_a_scored_version_without_one_site_does_not_show_its_loss(scripted):
+    found, _ = loss_of_a_site_that_the_next_study_lacks(scripted)
+    assert found is None
+    wait_for(lambda: len(scripted.audit("saved")) == 3, "the second study's last version")
+    first, second = (line["metrics"] for line in scripted.audit("saved")[1:])
+    assert first["provenance"]["hidden"] == ["loss"] and second["loss"] > 0
+
+
+@known_issue("figures-of-one-model")
+def test_nor_does_one_whose_model_was_saved_again_with_other_metadata(scripted):
+    found, truth = loss_of_a_site_that_the_next_study_lacks(scripted, {"saved": "again"})
+    promise(found != pytest.approx(truth), f"the loss at s2 is {found}")

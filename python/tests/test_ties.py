@@ -1,9 +1,10 @@
-"""A tied tensor counts once in the clip, and tensors that move alike get the same blur."""
+"""Ties are named before they do harm, and count once in the clip. Tensors that move alike share a blur."""
 
 import numpy as np
 import pytest
 
-from test_privacy import SHORT_ROUNDS
+from test_privacy import HOSPITAL, SHORT_ROUNDS
+from test_special_tensors import two_copies
 
 SHARED = np.random.default_rng(1).normal(size=64).astype(np.float32)
 STEP_NEAR_THE_CLIP = """
@@ -34,3 +35,10 @@ def test_the_copies_of_a_tensor_do_not_show_which_rows_a_site_has_blurred(script
     assert "which this site blurs" in scripted.log("s0")
     for version in (1, 2):
         assert np.abs(np.subtract(*scripted.model(version).values())).max() < 1e-5
+
+
+def test_with_noise_two_copies_are_signed_only_with_their_tie_and_then_stay_equal(scripted):
+    first, terms = two_copies(scripted), SHORT_ROUNDS | {"rounds": 2, "privacy": HOSPITAL}
+    assert not scripted.sign(first, **terms)
+    scripted.play(2, first, tied={"embedding": "w"}, **terms)
+    np.testing.assert_array_equal(*scripted.model(2).values())

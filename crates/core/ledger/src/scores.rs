@@ -1,5 +1,7 @@
 //! The pooled figures of a study's versions: the latest, which version is the best, and for how long none has been better.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use wardround_identity::Name;
 use wardround_model::Metrics;
@@ -17,6 +19,10 @@ pub(crate) struct Scores {
     patience: Patience,
     /// The last version that a scoring round has evaluated.
     scored: Option<u64>,
+    /// The names of the pooled figures that were shown before the latest.
+    shown_earlier: Since9<BTreeSet<String>>,
+    /// The versions whose pooled figures were all hidden.
+    hidden: Since9<BTreeSet<u64>>,
     /// Every figure with its version, so that the best of those that are kept can be found when a study goes back.
     figures: Since9<Vec<(u64, f64)>>,
     panel: Since9<Panel>,
@@ -39,6 +45,12 @@ impl Scores {
         self.latest.as_ref()
     }
 
+    /// Whether the audit log may have a pooled figure of this name for this version.
+    pub fn may_have_shown(&self, name: &str, version: u64) -> bool {
+        let is_latest = || self.latest.iter().flat_map(Metrics::shown).any(|shown| shown == name);
+        !self.hidden.contains(&version) && (self.shown_earlier.contains(name) || is_latest())
+    }
+
     pub fn best(&self, charter: &Charter) -> Option<Best> {
         let (rule, &(version, value)) = charter.best.as_ref().zip(self.bests.last())?;
         Some(Best { version, metric: rule.metric.clone(), site: rule.site.clone(), value })
@@ -55,6 +67,10 @@ impl Scores {
 
     /// Takes the figures of a round that has trained on their version.
     pub fn note_training_round(&mut self, evaluation: Evaluation, charter: &Charter, format: Format) {
+        let provenance = evaluation.metrics.as_ref().and_then(|it| it.provenance.as_ref());
+        if provenance.is_some_and(|it| it.sites.is_empty()) && !self.has_scored(evaluation.version) {
+            self.hidden.insert(evaluation.version);
+        }
         if let (Some(figure), Some(rule)) = (self.rank(evaluation, charter, format), &charter.best) {
             self.patience.note(rule, figure);
         }
@@ -79,7 +95,9 @@ impl Scores {
         charter: &Charter,
         format: Format,
     ) {
-        let Self { mut bests, mut figures, panel, .. } = std::mem::take(self);
+        self.remember_shown();
+        let Self { mut bests, mut figures, panel, shown_earlier, hidden, .. } = std::mem::take(self);
+        (self.shown_earlier, self.hidden) = (shown_earlier, hidden);
         bests.retain(|&(it, _)| it <= version);
         let is_best_lost = bests.last().is_some_and(|&(best, _)| is_deleted(best));
         bests.retain(|&(it, _)| !is_deleted(it));
@@ -100,9 +118,14 @@ impl Scores {
         }
     }
 
+    fn remember_shown(&mut self) {
+        self.shown_earlier.extend(self.latest.iter().flat_map(Metrics::shown).cloned());
+    }
+
     /// Returns the version's figure, if it has one.
     fn rank(&mut self, evaluation: Evaluation, charter: &Charter, format: Format) -> Option<f64> {
         let Evaluation { version, metrics, sites } = evaluation;
+        self.remember_shown();
         self.latest = metrics;
         let (rule, metrics) = charter.best.as_ref().zip(self.latest.as_ref())?;
         let figure =

@@ -7,6 +7,8 @@ use wardround_identity::{Digest, Membership, Name};
 use wardround_protocol::{Cursor, RoundId, Stage};
 
 use crate::Study;
+use crate::comparisons::Comparisons;
+use crate::format_8::Since9;
 use crate::versions::Watch;
 
 /// The studies. None is ever removed, so that a name is used once and finished studies' models stay fetchable.
@@ -16,6 +18,7 @@ pub struct Studies {
     all: Vec<Study>,
     /// Each study's index in `all`, by the digest of its charter.
     indices: BTreeMap<Digest, usize>,
+    pub(crate) comparisons: Since9<Comparisons>,
 }
 
 /// Each study's cursor at one moment, by the digest of its charter.

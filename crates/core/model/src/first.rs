@@ -70,6 +70,40 @@ impl Base {
         Ok(())
     }
 
+    /// The same file with these ties noted too, as a source for each copy. `None` if they do not fit its tensors.
+    pub fn with_ties(&self, ties: &BTreeMap<String, String>) -> Result<Option<Self>, BaseError> {
+        let noted = self.layout().tensors().iter().filter_map(|it| Some((&it.name, it.copy_of.as_ref()?)));
+        let text = serde_json::to_string(&BTreeMap::from_iter(noted.chain(ties))).expect("the keys are text");
+        match self.with_metadata(TIES_KEY, text) {
+            Err(BaseError::Malformed(ModelError::Ties)) => Ok(None),
+            noted => noted.map(Some),
+        }
+    }
+
+    /// Two tensors of this view that are equal, but are not noted as a copy and its source. Constants do not count, since
+    /// many layers start as the same one.
+    pub fn possible_tie(&self) -> Result<Option<[String; 2]>, BaseError> {
+        let mut alike = BTreeMap::<_, Vec<_>>::new();
+        for (tensor, range) in self.tensors().filter(|(it, _)| it.dtype.is_float() && it.copy_of.is_none()) {
+            alike.entry((&tensor.shape, tensor.dtype.size())).or_default().push((tensor, range));
+        }
+        for group in alike.into_values().filter(|group| group.len() > 1) {
+            let mut by_hash = BTreeMap::new();
+            for (tensor, range) in group {
+                let (mut hasher, mut first, mut varies) = (blake3::Hasher::new(), None, false);
+                self.file().visit(range, &mut |piece| {
+                    hasher.update(piece);
+                    let first = first.get_or_insert_with(|| piece[..tensor.dtype.size()].to_vec());
+                    varies = varies || piece.chunks(first.len()).any(|value| value != first);
+                })?;
+                if varies && let Some(source) = by_hash.insert(*hasher.finalize().as_bytes(), &tensor.name) {
+                    return Ok(Some([tensor.name.clone(), source.clone()]));
+                }
+            }
+        }
+        Ok(None)
+    }
+
     /// The plain hashes of the file's first `start` bytes, and of all of it.
     pub fn hashes(&self, start: u64) -> io::Result<[blake3::Hash; 2]> {
         let (mut hasher, len) = (blake3::Hasher::new(), self.file().size());

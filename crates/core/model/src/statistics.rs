@@ -52,6 +52,12 @@ impl Base {
         if notes == self.notes() { Ok(self) } else { self.with_notes(&notes) }
     }
 
+    /// The counters of batches that follow the variances of numbered layers. Their names do not show what they are.
+    pub fn numbered_counters(&self) -> impl Iterator<Item = &Tensor> {
+        let variances = self.layout().tensors().iter().filter(|it| it.noted == Some(Statistic::Variance));
+        variances.filter_map(|variance| neighbour(self, &variance.name, 1)).filter(|it| is_counter(it))
+    }
+
     fn stated_or_found(&self) -> Result<BTreeMap<String, Statistic>, BaseError> {
         Ok(if self.has_metadata(STATISTICS_KEY)? { self.notes() } else { find(self) })
     }
@@ -185,7 +191,7 @@ fn numbered_layer<'a>(model: &'a Base, name: &str) -> Option<Layer<'a>> {
     let variance = model.tensor(name)?;
     let vector = |offset| neighbour(offset).filter(|it| is_vector(it) && it.shape == variance.shape);
     let is_all = |offset, first: f64| vector(offset).is_some_and(|it| model.all(it, |value| value == first));
-    let has_counter = neighbour(1).is_some_and(|it| !it.dtype.is_float() && it.elements() == 1);
+    let has_counter = neighbour(1).is_some_and(is_counter);
     let is_new = is_all(-3, 1.0) && is_all(-2, 0.0) && is_all(-1, 0.0) && is_all(0, 1.0);
     let scale = vector(-2).and(vector(-3));
     let mean = vector(-1)?;
@@ -207,6 +213,10 @@ fn without_number(name: &str) -> &str {
 /// Whether it has one real number for each channel, in a shape such as `[64]` or `[1, 64, 1, 1]`.
 fn is_vector(tensor: &Tensor) -> bool {
     tensor.dtype.is_float() && tensor.shape.contains(&tensor.elements())
+}
+
+fn is_counter(tensor: &Tensor) -> bool {
+    !tensor.dtype.is_float() && tensor.elements() == 1
 }
 
 fn has_telling_name(tensor: &Tensor) -> bool {

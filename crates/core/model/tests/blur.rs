@@ -216,3 +216,21 @@ fn tensors_that_the_trainer_moves_alike_get_the_same_noise() {
     assert!(blurred.tensors.is_empty() && sent[0] == sent[1]);
     assert!(blurred.left.unwrap().advice().contains(r#"blur = ["b"]"#));
 }
+
+/// Each version has other factors, so their mean over many versions is 1.
+#[test]
+#[should_panic(expected = "known issue: blur-leaves-traces")]
+fn signs_that_stay_the_same_over_many_versions_cannot_be_read() {
+    const VERSIONS: u8 = 50;
+    let (updates, mut mean): (BySite, _) = (std::array::from_fn(|site| signs(STEP, site)), vec![0.0; LEN]);
+    for version in 0..VERSIONS {
+        let sum = weighted_sum(&std::array::from_fn(|site| blur(&updates[site], 4 * version + site as u8)));
+        mean.iter_mut().zip(sum).for_each(|(mean, sum)| *mean += sum / f64::from(VERSIONS));
+    }
+    for (read, from_its_sign) in shares_read(&mean, &updates, &[-STEP, STEP]) {
+        assert!(
+            read <= from_its_sign + 0.005,
+            "known issue: blur-leaves-traces: {read} of a site's signs are read"
+        );
+    }
+}

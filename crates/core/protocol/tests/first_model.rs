@@ -193,3 +193,45 @@ fn a_tie_is_signed_only_if_both_its_names_are_of_one_kind() {
         assert!(first_model(folder.path(), "tied", keys).is_ok(), "{keys}");
     }
 }
+
+#[test]
+fn equal_tensors_need_an_answer_on_their_tie_if_the_study_would_drive_them_apart() {
+    let folder = tempfile::tempdir().unwrap();
+    let floats =
+        |name, values: [f32; 2]| (Tensor::new(name, [2], DType::F32), values.map(f32::to_le_bytes).concat());
+    let tensors =
+        [("a.weight", [1.0, 2.0]), ("b.weight", [1.0, 2.0]), ("a.bias", [0.0; 2]), ("b.bias", [0.0; 2])];
+    let given = Model::from_tensors(tensors.map(|(name, values)| floats(name, values))).unwrap();
+    fs::write(folder.path().join("copies"), given.bytes()).unwrap();
+    let sign = |keys: String| first_model(folder.path(), "copies", &keys);
+    assert_eq!(sign(String::new()).unwrap().bytes(), given.bytes());
+    for table in [
+        "[optimizer]\nlearning_rate = 3.0",
+        "[privacy]\nunit = 'hospital'\nepsilon = 8\ndelta = 1e-6\nclip = 1.0",
+    ] {
+        assert!(sign(table.into()).unwrap_err().contains(r#"tied = { "b.weight" = "a.weight" }"#));
+        assert_eq!(sign(format!("tied = {{}}\n{table}")).unwrap().bytes(), given.bytes());
+        let noted = sign(format!("tied = {{ 'b.weight' = 'a.weight' }}\n{table}")).unwrap();
+        assert!(String::from_utf8_lossy(noted.bytes()).contains(r#"{\"b.weight\":\"a.weight\"}"#));
+        assert!(sign(format!("frozen = ['b.*']\n{table}")).is_ok());
+    }
+    assert!(sign("tied = { 'b.weight' = 'c' }".into()).unwrap_err().contains("in tied"));
+    assert!(sign("tied = { 'b.weight' = 'a.bias' }".into()).unwrap_err().contains("their values differ"));
+}
+
+#[test]
+fn a_numbered_counter_of_batches_needs_a_limit_before_the_study_is_signed() {
+    let folder = tempfile::tempdir().unwrap();
+    let layer = (0..).zip([1f32, 0.0, 0.0, 1.0]).map(|(number, value): (u32, _)| {
+        (Tensor::new(number.to_string(), [2], DType::F32), value.to_le_bytes().repeat(2))
+    });
+    let given = Model::from_tensors(layer.chain([(Tensor::new("4", [], DType::I64), vec![0; 8])])).unwrap();
+    fs::write(folder.path().join("flower"), given.bytes()).unwrap();
+    let error = first_model(folder.path(), "flower", "").unwrap_err();
+    let advice = r#"max_abs_update = { default = 1.0, "4" = 1e6 }"#;
+    assert!(error.contains(advice), "{error}");
+    let path = folder.path().join("study.toml");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("max_abs_update = 1.0", advice)).unwrap();
+    assert!(StudyFile::load(&path).unwrap().define(Time(0)).is_ok());
+    assert!(first_model(folder.path(), "flower", "frozen = ['4']").is_ok());
+}

@@ -58,6 +58,23 @@ fn some_terms_are_refused_only_before_they_are_signed() {
 }
 
 #[test]
+fn a_series_with_named_sums_is_signed_only_if_all_its_runs_must_count_the_same_sites() {
+    let series = |keys: &str| {
+        let study = "name = 'a'\ntrain = false\nrounds = 1\ninvite = 4\nquorum = 3\nexpected_training_s = 9";
+        define(&format!("{study}\n{keys}\n[sums]\ncases = {{ limit = 9.0 }}"), 0.0)
+            .map_err(|it| it.to_string())
+    };
+    for keys in ["runs = 2", "runs = 2\nsites = ['a', 'b', 'c', 'd']"] {
+        assert!(series(keys).unwrap_err().contains("could count different hospitals"), "{keys}");
+    }
+    for keys in
+        ["runs = 1", "runs = 2\nsites = ['a', 'b', 'c']", "runs = 2\naccepted_risks = ['changing_sites']"]
+    {
+        assert_eq!(series(keys).map(drop), Ok(()), "{keys}");
+    }
+}
+
+#[test]
 fn the_default_colluders_are_at_most_a_third_of_the_quorum() {
     assert_eq!(define(&SMALLEST.replace("invite = 12", "invite = 300"), 0.0).unwrap().charter.colluders, 2);
 }

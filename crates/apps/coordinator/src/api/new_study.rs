@@ -50,7 +50,9 @@ pub async fn start(
     checked.map_err(|rejection| Failure::Rejected(rejection.to_string()))?;
     let is_new = call.log.ledger().studies().named(&charter.body.name).is_none();
     if is_new {
-        heartbeats.during(same_model::check(&call, &files, &charter.body, model.as_model())).await?;
+        check_further_run(&call, &charter.body)?;
+        let opened = std::future::ready(Ok(model.as_model()));
+        heartbeats.during(same_model::check(&call, &files, &charter.body, opened)).await?;
     }
     let (label, content) = heartbeats.during(model.keep(charter.body.digest(), 1)).await?;
     let storing_nodes =
@@ -58,6 +60,20 @@ pub async fn start(
     call.propose_with(authorship, Command::StartStudy { by, charter, settings, bytes, storing_nodes })
         .await?;
     Ok(codec::encode(&()))
+}
+
+/// A series that an earlier release signed may fail a check that signing now makes. Only one of its runs can then start.
+fn check_further_run(call: &Call, charter: &Charter) -> Reply<()> {
+    let is_sibling = |other: &Charter| {
+        other.signed_at == charter.signed_at
+            && other.series.as_ref().map(|it| &it.name) == charter.series.as_ref().map(|it| &it.name)
+    };
+    match charter.check_runs_count_the_same_sites() {
+        Err(why) if call.log.ledger().studies().iter().any(|study| is_sibling(&study.charter.body)) => {
+            Err(Failure::Rejected(why.to_string()))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Writes the model to a file that is erased unless it is kept.

@@ -7,7 +7,7 @@
 use std::fmt::Display;
 
 use wardround_identity::{Digest, Name};
-use wardround_ledger::{Rejection, Versions};
+use wardround_ledger::{Command, Rejection, Versions};
 use wardround_net::blocking;
 use wardround_protocol::{Charter, Steering};
 
@@ -37,16 +37,37 @@ pub async fn check_act(
         .named(study)
         .map(|it| (it.charter.body.clone(), it.model_taken_up_by(act)));
     match study {
-        Some((charter, Some(hash))) if !others(call, &charter).is_empty() => {
-            heartbeats.during(async { check(call, files, &charter, open(files, hash).await?).await }).await
+        Some((charter, Some(hash))) => {
+            heartbeats.during(check(call, files, &charter, open(files, hash))).await
         }
         _ => Ok(()),
     }
 }
 
-/// Checks that the study of this charter may train on this model.
-pub async fn check(call: &Call, files: &Files, charter: &Charter, mut ours: ModelFile) -> Reply<()> {
-    for (other, kept) in others(call, charter) {
+/// Checks that the study of this charter may train on a model, which is opened only if there is one to compare it with.
+/// The ledger is told how many studies that check has seen, since another may be starting at this moment.
+pub async fn check(
+    call: &Call,
+    files: &Files,
+    charter: &Charter,
+    model: impl Future<Output = Reply<ModelFile>>,
+) -> Reply<()> {
+    let take_ups = call.log.ledger().studies().take_ups();
+    let others = others(call, charter);
+    if !others.is_empty() {
+        compare(call, files, others, model.await?).await?;
+    }
+    call.log.propose(Command::Compared { study: charter.digest(), take_ups }).await?;
+    Ok(())
+}
+
+async fn compare(
+    call: &Call,
+    files: &Files,
+    others: Vec<(Name, Vec<Digest>)>,
+    mut ours: ModelFile,
+) -> Reply<()> {
+    for (other, kept) in others {
         let (model, mut theirs) = open_any(files, &other, kept).await?;
         let their_hash;
         (their_hash, ours) = blocking(move || (hash_with_values(&mut theirs, &mut ours), ours)).await;

@@ -204,7 +204,7 @@ fn describe_risk(risk: Risk) -> &'static str {
     match risk {
         Risk::SameModel => {
             "The study may train on the same model as another study, such as a pilot. Anyone who reads both can then \
-             subtract their steps, and get the update of a hospital that took part in only one of them."
+             subtract their steps or figures, and get those of a hospital that took part in only one of them."
         }
         Risk::DominantSite => {
             "The study keeps the true weights, even if one hospital outweighs all the rest. Anyone who reads the versions \

@@ -66,6 +66,15 @@ async fn a_sum_that_changes_before_it_is_a_batch_costs_one_round_and_is_blamed_o
     assert!(ward.audit().await.into_iter().any(|line| blames_a_node(line.event)));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: unchecked-flips")]
+async fn a_step_that_changes_in_the_only_replica_is_not_saved() {
+    let left = Arc::new(AtomicUsize::new(1));
+    let flip = |_| Some(flipping(SumPlace::Step, &left));
+    let wrong = wrong_value(&Ward::open_here(1, PARAMETERS, "expected_training_s = 1", flip).await).await;
+    assert!(wrong.is_none(), "known issue: unchecked-flips: the last model has {wrong:?}");
+}
+
 /// Flips a bit of the first so many sums that pass this place, at any node.
 async fn run_with_flips(replicas: usize, place: SumPlace, flips: usize) -> (Ward, Vec<Event>) {
     let left = Arc::new(AtomicUsize::new(flips));
@@ -92,6 +101,15 @@ fn flipping(place: SumPlace, left: &Arc<AtomicUsize>) -> OnSum {
 
 /// Runs the study, checks its last model and that no site was blamed, and returns the rounds and receipts that were lost.
 async fn finish(ward: &Ward) -> Vec<Event> {
+    assert_eq!(wrong_value(ward).await, None);
+    let mut events = Vec::from_iter(ward.audit().await.into_iter().map(|line| line.event));
+    assert!(!events.iter().any(|event| matches!(event, Event::Convicted { .. } | Event::Suspended { .. })));
+    events.retain(|event| matches!(event, Event::Aborted { .. } | Event::Voided { .. }));
+    events
+}
+
+/// Runs the study, and returns a value of its last model that is not the true one.
+async fn wrong_value(ward: &Ward) -> Option<f32> {
     ward.run_study().await;
     let query = ModelQuery { version: HERE_ROUNDS, offset: 0, compact: false };
     let (mut download, mut bytes) =
@@ -100,13 +118,7 @@ async fn finish(ward: &Ward) -> Vec<Event> {
         bytes.extend(piece);
     }
     let model = Model::parse(bytes).unwrap();
-    for value in
-        model.tensors().next().unwrap().1.as_chunks().0.iter().map(|bytes| f32::from_le_bytes(*bytes))
-    {
-        assert!((value - 0.25 * HERE_ROUNDS as f32).abs() < 1e-5, "{value}");
-    }
-    let mut events = Vec::from_iter(ward.audit().await.into_iter().map(|line| line.event));
-    assert!(!events.iter().any(|event| matches!(event, Event::Convicted { .. } | Event::Suspended { .. })));
-    events.retain(|event| matches!(event, Event::Aborted { .. } | Event::Voided { .. }));
-    events
+    let mut values =
+        model.tensors().next().unwrap().1.as_chunks().0.iter().map(|bytes| f32::from_le_bytes(*bytes));
+    values.find(|value| value.is_nan() || (value - 0.25 * HERE_ROUNDS as f32).abs() >= 1e-5)
 }

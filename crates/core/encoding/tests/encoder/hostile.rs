@@ -286,3 +286,27 @@ fn a_tensor_that_moves_only_now_and_then_keeps_its_plan_in_between() {
     alliance.run(100, |task, tensor| [1e-3, 1e-9 * f64::from(moves(task))][tensor]);
     assert!(alliance.repeats.iter().all(|&(version, _)| version == 1), "{:?}", alliance.repeats);
 }
+
+#[test]
+#[should_panic(expected = "known issue: rounding-room")]
+fn a_light_site_can_prove_no_more_than_its_share_of_the_bound() {
+    let mut alliance = Alliance::new(&[1, 1000, 1000, 1000, 1000, 1000], &[100_000], 1.0);
+    alliance.terms.precision = 0.3;
+    let (trainers, excess) = (alliance.trainers(|_, _| 1e-4), std::cell::Cell::new(0.0));
+    for _ in 0..12 {
+        alliance.save_with(&trainers, |_, encoding, _| {
+            let largest = |weight: u32| match encoding.statement(weight).limits() {
+                Limits::Reported { classes, .. } => {
+                    (classes[classes.len() - 1] as f64).sqrt() / f64::from(weight)
+                }
+                _ => unreachable!(),
+            };
+            excess.set(largest(1) / largest(1000));
+        });
+    }
+    assert!(
+        excess.get() < 1.1,
+        "known issue: rounding-room: it can send {:.1} times its share",
+        excess.get()
+    );
+}

@@ -69,6 +69,7 @@ impl Ledger {
             | Command::Join { .. }
             | Command::RequireValidation
             | Command::Upgrade
+            | Command::Compared { .. }
             | Command::Batch(_)
             | Command::FalseProof { .. }
             | Command::Stored { .. }

@@ -176,6 +176,15 @@ impl OpenedSums {
             .filter(|_| has_saved && charter.keeps_its_sites())
     }
 
+    /// The sites of each sum that was opened on the version at this index, or on another of its era.
+    pub fn opened_on(&self, index: usize) -> &[SiteSet] {
+        &self.era_of(index).opened
+    }
+
+    pub fn is_in_newest_era(&self, index: usize) -> bool {
+        self.era_number(index) == self.newest()
+    }
+
     /// The era of the version at this index of the study's list.
     fn era_of(&self, index: usize) -> &Era {
         &self.eras[self.era_number(index)]

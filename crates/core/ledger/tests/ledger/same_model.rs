@@ -56,6 +56,28 @@ fn a_restore_does_not_lead_to_a_model_that_another_study_has_taken() {
     assert_eq!(rig.operate(restore(1, 3)), is_used_by("second"));
 }
 
+#[test]
+fn a_study_does_not_start_on_a_comparison_that_has_missed_another_start() {
+    let mut rig = Rig::new();
+    let [second, third] = ["second", "third"].map(|name| {
+        let mut start = rig.start_study(&[0, 1]);
+        let Command::StartStudy { charter, .. } = &mut start else { unreachable!() };
+        let first_model = Digest::of(name.as_bytes());
+        *charter = root().sign(Charter { name: called(name), first_model, ..charter.body.clone() });
+        (charter.body.digest(), start)
+    });
+    let compare = |rig: &mut Rig, study| {
+        let take_ups = rig.ledger.studies().take_ups();
+        rig.apply(Command::Compared { study, take_ups });
+    };
+    compare(&mut rig, second.0);
+    compare(&mut rig, third.0);
+    assert_eq!(rig.apply(second.1), Outcome::Done);
+    assert_eq!(rig.apply(third.1.clone()), Outcome::NotKept);
+    compare(&mut rig, third.0);
+    assert_eq!(rig.apply(third.1), Outcome::Done);
+}
+
 /// Starts a study called `second`.
 fn start(rig: &mut Rig, first_model: Digest, risks: &[Risk]) -> Outcome {
     let mut start = rig.start_study(&[0, 1]);

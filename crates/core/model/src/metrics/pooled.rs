@@ -96,6 +96,31 @@ impl Metrics {
         self.provenance.as_ref().is_some_and(|it| it.sites.get(name) == Some(&it.counted_sites))
     }
 
+    /// The names of the pooled figures that are shown.
+    pub fn shown(&self) -> impl Iterator<Item = &String> {
+        self.provenance.iter().flat_map(|provenance| provenance.sites.keys())
+    }
+
+    /// Hides the pooled figure of this name, if it is shown.
+    pub fn hide(&mut self, name: &str) {
+        let Some(provenance) = self.provenance.as_mut().filter(|it| it.sites.contains_key(name)) else {
+            return;
+        };
+        provenance.sites.remove(name);
+        provenance.errors.remove(name);
+        provenance.hidden.insert(name.into());
+        match name {
+            "loss" => (self.loss, self.loss_millionths) = (None, None),
+            "auroc" => self.auroc_millionths = None,
+            "auprc" => self.auprc_millionths = None,
+            _ => {
+                self.named.insert(name.into(), None);
+                return;
+            }
+        }
+        (self.sites, self.records) = (0, 0);
+    }
+
     /// The most by which the figure of this name can be off, as far as that is known.
     pub fn error(&self, name: &str) -> Option<f64> {
         self.provenance.as_ref()?.errors.get(name).copied()

@@ -1,6 +1,8 @@
 //! The ways in which a hidden count can still be worked out.
 
-use crate::round::CENSUS;
+use wardround_model::{Figure, MetricKind};
+
+use crate::round::{CENSUS, column, sum};
 use crate::solver::Metric::{self, Count, Table};
 use crate::solver::{Cells, equations, follows, total_of};
 
@@ -34,4 +36,22 @@ fn a_figure_that_is_hidden_by_chance_gives_nothing_away() {
         &[histogram(0), histogram(3)],
         &[vec![0, 1, 2], vec![3, 4, 5]],
     );
+}
+
+#[test]
+#[should_panic(expected = "known issue: other-counts-show")]
+fn two_rounds_do_not_show_one_new_case() {
+    let cases =
+        |last: f64| CENSUS.pool(&[sum(&[20.0, 20.0, last])]).named["0"].as_ref().and_then(Figure::value);
+    let more = cases(21.0).zip(cases(20.0)).map(|(after, before)| after - before);
+    assert!(more != Some(1.0), "known issue: other-counts-show: the difference of two rounds is one patient");
+}
+
+/// The codes are 3 and 9, and the sites report their means as single numbers.
+#[test]
+#[should_panic(expected = "known issue: other-counts-show")]
+fn a_mean_without_its_values_hides_three_patients_of_any_code() {
+    let values = vec![[vec![9.0], vec![3.0; 99]].concat(); 3];
+    let shown = &CENSUS.pool(&[column(MetricKind::Mean, &values)]).named["0"];
+    assert!(shown.is_none(), "known issue: other-counts-show: {shown:?} is three patients");
 }

@@ -7,7 +7,7 @@ mod encoding;
 mod old;
 mod round_limits;
 mod shown_sites;
-mod sums;
+pub(crate) mod sums;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

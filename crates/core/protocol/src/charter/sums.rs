@@ -6,11 +6,28 @@ use wardround_plan::ClipNorm;
 use super::Charter;
 use crate::Risk;
 
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the runs of this series could count different hospitals, and the difference of their named sums would then be one \
+     hospital's own numbers. Sign a series that names its hospitals in `sites` and has their number as its `quorum`, or \
+     accept the risk with accepted_risks = [\"changing_sites\"]"
+)]
+pub struct RunsMayDiffer;
+
 impl Charter {
     /// Whether every version must count the sites that the one before it did. Sums change little from round to round, so
     /// the difference of two would be the part of a site that is in only one.
     pub fn keeps_its_sites(&self) -> bool {
         !self.sums.is_empty() && !self.accepts(Risk::ChangingSites)
+    }
+
+    /// A study keeps to the sites of its own first version. So the runs of a series keep to each other's only if the charter
+    /// leaves them no choice.
+    pub fn check_runs_count_the_same_sites(&self) -> Result<(), RunsMayDiffer> {
+        let has_several_runs = self.series.as_ref().is_some_and(|series| series.first_models.len() > 1);
+        let needs_all =
+            self.members.sites.as_ref().is_some_and(|sites| sites.len() <= self.least_quorum as usize);
+        if has_several_runs && self.keeps_its_sites() && !needs_all { Err(RunsMayDiffer) } else { Ok(()) }
     }
 
     /// The tensors that come back exactly if all sites submit the same values. There are none if the charter asks for

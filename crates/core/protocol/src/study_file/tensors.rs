@@ -3,7 +3,7 @@
 use wardround_model::{BadSums, Base, BaseError, ModelError, TensorTerms};
 use wardround_privacy::Unit;
 
-use super::StudyFile;
+use super::{Definition, StudyFile};
 
 /// A hospital must be able to read them all before it approves.
 const MAX_PATTERNS: usize = 100;
@@ -36,6 +36,24 @@ pub enum BadTensors {
          correct it or remove it"
     )]
     NoVariance(String),
+    #[error(
+        "in tied, each copy's name needs the name of its source, which has the same shape and type in the first model and \
+         is no copy itself; correct it"
+    )]
+    NoTie,
+    #[error(
+        "`{copy}` and `{source_name}` are equal in the first model, which does not say whether they are one tied tensor. If \
+         they are, this study's optimizer or noise would drive them apart. Name all ties as in \
+         `tied = {{ {copy:?} = {source_name:?} }}`, or write `tied = {{}}` if there are none"
+    )]
+    PossibleTie { copy: String, source_name: String },
+    #[error(
+        "the tensors {0:?} count the batches of batch normalization. An integer tensor stays fixed unless it has a limit of \
+         its own, so every site that trains would withdraw. Give each a limit, as in \
+         `max_abs_update = {{ default = 1.0, {first:?} = 1e6 }}`, or freeze it",
+        first = .0[0]
+    )]
+    FixedCounters(Vec<String>),
     #[error(transparent)]
     Type(#[from] ModelError),
     #[error(transparent)]
@@ -45,6 +63,26 @@ pub enum BadTensors {
 }
 
 impl StudyFile {
+    /// The checks of the first model that only a new charter must pass.
+    pub(super) fn check_new_tensors(&self, study: &Definition) -> Result<(), BadTensors> {
+        let Definition { charter, first_model, .. } = study;
+        charter.tensors.check_ties(first_model.layout())?;
+        let averaged = first_model.clone().only(|tensor| charter.tensors.is_averaged(tensor));
+        // Each copy would get noise of its own, and a hospital's next update would spend its clip on undoing that.
+        let has_clipped_noise = charter.privacy.is_some_and(|privacy| privacy.unit == Unit::Hospital);
+        if self.tied.is_none()
+            && (charter.needs_noted_ties() || has_clipped_noise)
+            && let Some([copy, source_name]) = averaged.possible_tie()?
+        {
+            return Err(BadTensors::PossibleTie { copy, source_name });
+        }
+        let fixed = averaged.numbered_counters().filter(|counter| charter.limits.of(counter) == 0.0);
+        match Vec::from_iter(fixed.map(|counter| counter.name.clone())) {
+            names if names.is_empty() || charter.privacy.is_some() => Ok(()),
+            names => Err(BadTensors::FixedCounters(names)),
+        }
+    }
+
     /// The file's choice of tensors, and the first model [arranged](TensorTerms::arrange_file) for it.
     pub(super) fn tensor_terms(&self, model: Base) -> Result<(TensorTerms, Base), BadTensors> {
         let (trainable, frozen, local) = (self.trainable.clone(), self.frozen.clone(), self.local.clone());
@@ -69,6 +107,10 @@ impl StudyFile {
             Some(names) => {
                 model.with_variances(names)?.map_err(|name| BadTensors::NoVariance(name.into()))?
             }
+            None => model,
+        };
+        let model = match self.tied.as_ref().filter(|ties| !ties.is_empty()) {
+            Some(ties) => model.with_ties(ties)?.ok_or(BadTensors::NoTie)?,
             None => model,
         };
         self.sums.check()?;

@@ -1,0 +1,36 @@
+//! Notices when a node's comparison of two studies' models is out of date.
+//!
+//! A study *takes up* a model when it starts, is reopened or goes back. The node that takes such a request first compares that
+//! model's values with those of the other studies, which takes time. If another study takes up a model meanwhile, the
+//! comparison has missed it. The request then has no effect, and its sender tries again.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use wardround_identity::Digest;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Comparisons {
+    take_ups: u64,
+    /// For each study whose request is under way, the number of take-ups that its comparison has seen.
+    seen: BTreeMap<Digest, u64>,
+}
+
+impl Comparisons {
+    pub fn take_ups(&self) -> u64 {
+        self.take_ups
+    }
+
+    pub fn is_outdated(&self, study: Digest) -> bool {
+        self.seen.get(&study).is_some_and(|&seen| seen != self.take_ups)
+    }
+
+    pub fn note_compared(&mut self, study: Digest, take_ups: u64) {
+        self.seen.insert(study, take_ups);
+    }
+
+    pub fn note_take_up(&mut self, study: Digest) {
+        self.take_ups += 1;
+        self.seen.remove(&study);
+    }
+}

@@ -1,0 +1,11 @@
+# One site's false figure can pick the best version, and end the training
+
+**This bug is open** (K13). It needs one trainer that reports a false number.
+
+**How it shows.** One site reports a very low loss for version 0. No later version beats that, so version 0 is the best, and the patience runs out. An amendment lets the study go on, but the best version stays. A named sum or a shown site's figure can be falsified in the same way.
+
+**Why it is not fixed.** Figures travel under the masks, and no proof covers them. [Three cures](bug-false-metrics.md) failed on paper before.
+A proven range for each figure would only limit the lie. Neighbouring versions differ by far less than one site's share of any range that honest sites need, so a site could still pick among them.
+A median over the sites would need each site's own figure. The study could pause when its patience runs out, as it does at a target, but every honest study would then wait for an operator, and the best version would still be false.
+
+**The test** is the last in [`test_open_steps.py`](../python/tests/test_open_steps.py).
