@@ -44,5 +44,5 @@ pub fn play(scenario: &Path, options: &[&Path]) -> (Output, Value) {
     let mut command = Command::new(env!("CARGO_BIN_EXE_wardround-sim"));
     let output =
         command.arg("sim").arg(scenario).args(options).arg("--report").arg(report.path()).output().unwrap();
-    (output, serde_json::from_reader(report).unwrap_or_default())
+    (output, serde_json::from_slice(&fs::read(report.path()).unwrap()).unwrap_or_default())
 }
