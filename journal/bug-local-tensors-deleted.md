@@ -12,6 +12,6 @@ Keeping everything could fill a site's disk. We weighed two answers. Withdrawing
 
 The same change mended two smaller finds. Local tensors that are all empty made every round fail, since a model may not be empty (W9, an independent test of the round). Storing them held five copies in memory, and now holds three (C14).
 
-**The tests** are `test_a_site_keeps_the_local_tensors_of_the_best_version_and_of_no_deleted_one`, `test_a_restore_undoes_the_local_tensors_too` and `test_a_study_whose_local_tensors_are_all_empty_trains` in `python/tests/test_special_tensors.py`, and `a_file_stays_while_it_serves_a_kept_version`.
+**The tests** are `test_a_site_keeps_the_local_tensors_of_the_best_version_and_those_that_a_backup_may_need`, `test_a_restore_undoes_the_local_tensors_too` and `test_a_study_whose_local_tensors_are_all_empty_trains` in `python/tests/test_special_tensors.py`, and `the_files_of_deleted_versions_stay_only_while_they_are_small`.
 
 **The cost** is disk at each site: one copy of the local tensors for each kept version, up to half of the room.

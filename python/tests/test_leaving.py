@@ -5,8 +5,8 @@ import pytest
 from cluster import wait_for
 
 
-@pytest.mark.parametrize("is_running", [False, True], ids=["stopped", "running"])
-def test_withdrawing_erases_the_upload_of_an_agent_that_is_stopped_in_mid_round(scripted, is_running):
+@pytest.mark.parametrize("agent", ["running", "stopped", "stopped, and its upload deleted"])
+def test_withdrawing_erases_the_secrets_of_the_round_under_way(scripted, agent):
     scripted.open("""
         new["w"] += 1e-3 * draw(1000, task.version, site)
         while site == 2:
@@ -20,12 +20,11 @@ def test_withdrawing_erases_the_upload_of_an_agent_that_is_stopped_in_mid_round(
     with_secrets = memory.read_bytes()
     assert upload.read_bytes()
 
-    if not is_running:
+    if agent != "running":
         scripted.end("s0")
-    scripted.run("approve --withdraw test --kit s0")
-    if is_running:
-        assert upload.read_bytes(), "the agent may finish its round"
-        scripted.end("s0")
-        assert scripted.attempt("site --kit s0 --state s0.state -- true").returncode == 1
-    assert not upload.read_bytes()
+    if "deleted" in agent:
+        upload.unlink()
+    withdrawal = scripted.attempt("approve --withdraw test --kit s0")
+    assert (withdrawal.returncode, withdrawal.stderr) == (0, "")
+    assert not (upload.exists() and upload.read_bytes())
     assert len(memory.read_bytes().replace(b"\0", b"")) < len(with_secrets.replace(b"\0", b"")) / 2

@@ -220,7 +220,7 @@ def test_a_study_whose_local_tensors_are_all_empty_trains(scripted):
     assert scripted.saves(2, {"w": np.zeros(1000, np.float32), "own": np.zeros(0, np.float32)}, local=["own"])
 
 
-def test_a_site_keeps_the_local_tensors_of_the_best_version_and_of_no_deleted_one(scripted):
+def test_a_site_keeps_the_local_tensors_of_the_best_version_and_those_that_a_backup_may_need(scripted):
     scripted.open("""
         task.evaluate(loss=0.123456 + abs(task.version - 1), records=100)
         new["w"] += 1e-3 * draw(1000, task.version, site)
@@ -232,4 +232,4 @@ def test_a_site_keeps_the_local_tensors_of_the_best_version_and_of_no_deleted_on
     scripted.operate("study keep keep.json")
     scripted.advance(2)
     files = (scripted.folder / f"{scripted.sites[0]}.state").glob("local-*")
-    assert sorted(wardround.load_model(path)["own"][0] for path in files) == [1, 4, 5, 6]
+    assert sorted(wardround.load_model(path)["own"][0] for path in files) == [1, 2, 3, 4, 5, 6]

@@ -1,35 +1,66 @@
 //! Erases what could unmask an update in the folders of studies that the hospital has left.
 
 use std::collections::BTreeSet;
-use std::path::Path;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use tracing::warn;
 use wardround_disk::Disk;
-use wardround_identity::{Approvals, Kit};
+use wardround_identity::{Approval, Approvals, Kit};
+use wardround_net::blocking;
 use wardround_site::{charter_served_by, check_state_owner, erase_round_secrets};
 
 use crate::state_folders;
 
-/// An agent that is running has its folder locked, and erases its secrets itself when it is next invited.
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+const LONGEST_EXIT: Duration = Duration::from_secs(30);
+
+/// An agent that is running has its folder locked, so this waits for it to notice the withdrawal.
 pub fn erase_secrets(kit_dir: &Path) {
-    if let Err(error) = try_to_erase(kit_dir) {
-        warn!("cannot erase the last round's secrets of a study that is no longer approved: {error:#}");
+    let folders = folders(kit_dir).unwrap_or_else(|error| {
+        warn!("cannot look for the secrets of studies that are no longer approved: {error:#}");
+        Vec::new()
+    });
+    for folder in folders {
+        if let Err(error) = open_when_free(&folder).and_then(|disk| erase_round_secrets(&disk)) {
+            warn!("cannot erase the last round's secrets of a study that is no longer approved: {error}");
+        }
     }
 }
 
-fn try_to_erase(kit_dir: &Path) -> Result<()> {
+/// Returns once the hospital has withdrawn this approval. It looks twice, since approvals may just be being rewritten.
+pub async fn withdrawal_of(approval: Approval) {
+    let mut times_missing = 0;
+    while times_missing < 2 {
+        tokio::time::sleep(LOOK_EVERY).await;
+        let approval = approval.clone();
+        let is_missing = matches!(blocking(move || approval.still_stands()).await, Ok(false));
+        times_missing = if is_missing { times_missing + 1 } else { 0 };
+    }
+}
+
+fn folders(kit_dir: &Path) -> Result<Vec<PathBuf>> {
     let (kit, approvals, mut approved) = (Kit::load(kit_dir)?, Approvals::in_kit(kit_dir), BTreeSet::new());
     for study in approvals.studies()? {
         approved.extend(approvals.get(&study)?.map(|approval| approval.charter));
     }
-    for listed in state_folders::in_kit(kit_dir)? {
-        let left = charter_served_by(&listed.folder).filter(|charter| !approved.contains(charter));
-        if left.is_some_and(|charter| check_state_owner(&listed.folder, &kit, charter).is_ok())
-            && let Ok(disk) = Disk::open(&listed.folder)
-        {
-            erase_round_secrets(&disk)?;
+    let is_left = |folder: &PathBuf| {
+        let left = charter_served_by(folder).filter(|charter| !approved.contains(charter));
+        left.is_some_and(|charter| check_state_owner(folder, &kit, charter).is_ok())
+    };
+    Ok(state_folders::in_kit(kit_dir)?.into_iter().map(|listed| listed.folder).filter(is_left).collect())
+}
+
+fn open_when_free(folder: &Path) -> io::Result<Disk> {
+    let began = Instant::now();
+    loop {
+        match Disk::open(folder) {
+            Err(error) if error.kind() == ErrorKind::ResourceBusy && began.elapsed() < LONGEST_EXIT => {
+                std::thread::sleep(LOOK_EVERY / 5);
+            }
+            disk => return disk,
         }
     }
-    Ok(())
 }

@@ -5,28 +5,9 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::{fs, io};
 
-/// What a [`Disk`](crate::Disk) writes through. The product always uses [`Plain`].
+/// What a [`Disk`](crate::Disk) writes through. The product always uses [`Plain`], which overrides nothing.
 pub trait Device: Debug + Send + Sync {
     /// Opens a file for reading and writing, creating it if it is missing.
-    fn open_or_create(&self, path: &Path) -> io::Result<fs::File>;
-    fn write_at(&self, file: &fs::File, offset: u64, bytes: &[u8]) -> io::Result<()>;
-    fn set_len(&self, file: &fs::File, len: u64) -> io::Result<()>;
-    fn sync(&self, file: &fs::File) -> io::Result<()>;
-    fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
-    fn remove(&self, path: &Path) -> io::Result<()>;
-    fn sync_dir(&self, folder: &Path) -> io::Result<()>;
-
-    fn free_bytes(&self, folder: &Path) -> io::Result<u64> {
-        let stats = rustix::fs::statvfs(folder)?;
-        Ok(stats.f_bavail.saturating_mul(stats.f_frsize))
-    }
-}
-
-/// The operating system's file system, as it is.
-#[derive(Debug)]
-pub struct Plain;
-
-impl Device for Plain {
     fn open_or_create(&self, path: &Path) -> io::Result<fs::File> {
         // Some files hold keys, so none is readable by other users.
         fs::File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
@@ -55,4 +36,15 @@ impl Device for Plain {
     fn sync_dir(&self, folder: &Path) -> io::Result<()> {
         fs::File::open(folder)?.sync_all()
     }
+
+    fn free_bytes(&self, folder: &Path) -> io::Result<u64> {
+        let stats = rustix::fs::statvfs(folder)?;
+        Ok(stats.f_bavail.saturating_mul(stats.f_frsize))
+    }
 }
+
+/// The operating system's file system, as it is.
+#[derive(Debug)]
+pub struct Plain;
+
+impl Device for Plain {}

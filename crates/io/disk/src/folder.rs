@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use crate::device::{Device, Plain};
 use crate::error::Explain;
-use crate::hidden_limits::HiddenLimits;
+use crate::hidden_limits::{self, HiddenLimits};
 use crate::local::{Local, UNFINISHED};
 use crate::waits::{Wait, Waits};
 use crate::{File, Volume};
@@ -42,6 +42,11 @@ impl Disk {
     /// How much more an unprivileged process may write here. It is 0 once a quota or a lack of inodes has shown.
     pub fn free_bytes(&self) -> io::Result<u64> {
         self.waits.time(&self.path, 0, || self.limits.free_bytes(&*self.volume, &self.path))
+    }
+
+    /// Takes this much room for a moment. That shows a quota before it has made any real write fail.
+    pub fn grants(&self, bytes: u64) -> bool {
+        !hidden_limits::refuses(&*self.volume, &self.path, bytes)
     }
 
     /// The longest wait of the operations that are under way or have ended since the last call, in the folder that was

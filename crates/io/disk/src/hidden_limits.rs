@@ -38,9 +38,7 @@ impl HiddenLimits {
         }
         let mut failed_at = self.last_failed_trial.lock().unwrap_or_else(PoisonError::into_inner);
         if failed_at.is_none_or(|at| at.elapsed() > TRIAL_INTERVAL) {
-            let is_refused = counted >= TRIAL_BYTES
-                && try_out(volume, folder, TRIAL_BYTES.min(counted / 2))
-                    .is_err_and(|it| Fault::of(&it) == Fault::Full);
+            let is_refused = counted >= TRIAL_BYTES && refuses(volume, folder, TRIAL_BYTES.min(counted / 2));
             *failed_at = is_refused.then(Instant::now);
             self.is_in_doubt.store(is_refused, Ordering::Relaxed);
         }
@@ -48,12 +46,17 @@ impl HiddenLimits {
     }
 }
 
+/// Whether the volume turns down a new file of this size for lack of room.
+pub(crate) fn refuses(volume: &dyn Volume, folder: &Path, bytes: u64) -> bool {
+    try_out(volume, folder, bytes).is_err_and(|error| Fault::of(&error) == Fault::Full)
+}
+
 fn try_out(volume: &dyn Volume, folder: &Path, bytes: u64) -> io::Result<()> {
     let paths =
         Vec::from_iter((0..TRIAL_FILES).map(|number| folder.join(format!("{UNFINISHED}trial-{number}"))));
     let outcome = paths.iter().try_for_each(|path| volume.open_or_create(path).map(drop)).and_then(|()| {
         let file = volume.open_or_create(&paths[0])?;
-        file.write_at(0, &vec![0; 1 << 20])?;
+        file.write_at(0, &vec![0; bytes.min(1 << 20) as usize])?;
         // A network volume may tell of a quota only now.
         file.sync()?;
         file.allocate(bytes)

@@ -12,7 +12,7 @@ use crate::job::Job;
 use crate::supervisor::{Declared, Supervisor};
 use crate::{Failure, Task, Timeouts, Trained, Trainer};
 
-/// How long a trainer that is to be killed may take to ask for its next task.
+/// The longest that the agent waits for a trainer to ask for its next task.
 const AFTER_A_TASK: Duration = Duration::from_secs(60);
 
 /// Runs a hospital's command, and keeps it running. Dropping this kills it.
@@ -22,6 +22,17 @@ pub struct ChildTrainer {
     declared: watch::Receiver<Declared>,
     has_task: watch::Receiver<bool>,
     supervisor: JoinSet<()>,
+    samples: Samples,
+}
+
+/// Whether the count that the trainer last declared can be expected to hold for its next task.
+#[derive(PartialEq)]
+enum Samples {
+    Steady,
+    /// A change has cost the site a round. The trainer has declared its count since its last task.
+    Changing,
+    /// Likewise, but the trainer has yet to declare it.
+    Awaited,
 }
 
 impl ChildTrainer {
@@ -46,7 +57,7 @@ impl ChildTrainer {
         let (first, has_task) = (state.spawn()?, state.has_task.subscribe());
         let mut supervisor = JoinSet::new();
         supervisor.spawn(state.run(first));
-        Ok(Self { jobs: Some(jobs), declared, has_task, supervisor })
+        Ok(Self { jobs: Some(jobs), declared, has_task, supervisor, samples: Samples::Steady })
     }
 
     /// Kills the trainer, and all that it started. Unlike dropping it, this returns only once they have been sent the signal.
@@ -60,6 +71,10 @@ impl ChildTrainer {
 
 impl Trainer for ChildTrainer {
     async fn samples(&mut self) -> Result<u64, Failure> {
+        if self.samples == Samples::Awaited {
+            _ = timeout(AFTER_A_TASK, self.declared.changed()).await;
+            self.samples = Samples::Changing;
+        }
         if let Some(Ok(samples)) = *self.declared.borrow() {
             return Ok(samples);
         }
@@ -70,8 +85,16 @@ impl Trainer for ChildTrainer {
     async fn train(&mut self, task: Task) -> Result<Trained, Failure> {
         let (reply, mut result) = mpsc::channel(1);
         let job = Job { task, given: Instant::now(), reply };
+        if self.samples != Samples::Steady {
+            self.declared.mark_unchanged();
+            self.samples = Samples::Awaited;
+        }
         self.jobs.as_ref().ok_or_else(stopped)?.send(job).await.map_err(|_| stopped())?;
-        result.recv().await.ok_or_else(stopped)?
+        let result = result.recv().await.ok_or_else(stopped)?;
+        if matches!(result, Err(Failure::SamplesChanged)) {
+            self.samples = Samples::Changing;
+        }
+        result
     }
 
     async fn finish(&mut self) {

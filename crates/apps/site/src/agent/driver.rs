@@ -162,8 +162,8 @@ impl<T: Trainer, L: Link> Driver<T, L> {
     async fn take_part(&mut self, mut site: Site) -> Result<(), Stopped> {
         self.await_trainer(site.name().clone());
         // An upload, shares or an answer that the site still owes need no trainer. Otherwise it has no reason to poll yet.
-        let polls_at_once = site.open_round().is_some() || site.may_owe_answers();
-        if polls_at_once {
+        let mut is_polling = site.open_round().is_some() || site.may_owe_answers();
+        if is_polling {
             self.poll(&site, Duration::ZERO);
         }
         while let Some(mut input) = next_input(&mut self.tasks).await? {
@@ -181,6 +181,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
                 self.check_other_studies(site_events)?;
                 self.check_approval(site_events).await?;
                 self.policy_filter.filter(&site, site_events);
+                self.await_changing_samples();
                 let may_join = self.trainer_ready.is_cancelled() && self.policy_filter.trains_now();
                 if !may_join && put_off_new_round(&site, site_events) {
                     // A node answers at once for as long as that round lasts.
@@ -214,7 +215,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             if was_samples {
                 self.trainer_ready.cancel();
             }
-            if was_site_events || was_samples && !polls_at_once {
+            if was_site_events || was_samples && !mem::replace(&mut is_polling, true) {
                 self.policy_filter.check(&site)?;
                 self.poll(&site, pause);
             }
@@ -228,6 +229,18 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             let samples = until_ready(&mut training.lock().await.trainer, &site, &approval, &nodes).await;
             Ok(Some(Input::Samples(samples)))
         });
+    }
+
+    /// If the trainer has yet to declare its samples for the next task, the site joins no round until it has.
+    fn await_changing_samples(&mut self) {
+        let Ok(mut training) = self.training.clone().try_lock_owned() else { return };
+        if self.trainer_ready.is_cancelled() && training.trainer.samples().now_or_never().is_none() {
+            self.trainer_ready = CancellationToken::new();
+            let nodes = self.nodes.clone();
+            self.spawn_until(self.study_over.clone(), async move {
+                Ok(Some(Input::Samples(samples_of(&mut training.trainer, &nodes).await)))
+            });
+        }
     }
 
     /// An agent waits for a study that has not been started. But a name is used only once, so if another charter has
@@ -523,19 +536,24 @@ impl RoundTasks {
 }
 
 /// Returns the trainer's count of samples. The trainer reports its own failures to start.
+async fn samples_of(trainer: &mut impl Trainer, nodes: &Nodes<impl Link>) -> u64 {
+    let mut backoff = nodes.backoff();
+    loop {
+        match trainer.samples().await {
+            Ok(samples) => return samples,
+            Err(_) => sleep(backoff.after_trouble()).await,
+        }
+    }
+}
+
+/// Waits for the trainer's first start, and returns its count of samples.
 pub(super) async fn until_ready(
     trainer: &mut impl Trainer,
     site: &Name,
     Approval { study, charter, .. }: &Approval,
     nodes: &Nodes<impl Link>,
 ) -> u64 {
-    let mut backoff = nodes.backoff();
-    let samples = loop {
-        match trainer.samples().await {
-            Ok(samples) => break samples,
-            Err(_) => sleep(backoff.after_trouble()).await,
-        }
-    };
+    let samples = samples_of(trainer, nodes).await;
     // `wardround dev` recognizes this line by its field `samples`.
     info!(%site, %study, %charter, samples, "the trainer is ready; waiting for an invitation");
     samples

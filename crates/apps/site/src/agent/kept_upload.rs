@@ -39,8 +39,10 @@ const SPARE_UPLOADS: u64 = 50;
 
 /// Empties the file in a state folder that no agent is using.
 pub(super) fn erase(disk: &Disk) -> io::Result<()> {
-    let file = disk.open_file(FILE)?;
-    file.set_len(0).and_then(|()| file.sync())
+    match disk.open_file(FILE) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        file => file.and_then(|file| file.set_len(0).and_then(|()| file.sync())),
+    }
 }
 
 impl KeptUpload {

@@ -27,7 +27,7 @@ pub struct Args {
     /// Only show the terms, and approve nothing
     #[arg(long)]
     show: bool,
-    /// Withdraw the approval of this study, or of every run of this series. A running agent stops when it is next invited
+    /// Withdraw the approval of this study, or of every run of this series. A running agent stops at once
     #[arg(long, value_name = "STUDY", conflicts_with_all = ["charter", "show"])]
     withdraw: Option<Name>,
     #[command(flatten)]
@@ -97,7 +97,7 @@ pub fn run(
 fn withdraw(approvals: &Approvals, name: &Name, output: Output) -> Result<()> {
     let (withdrawn, others) = (approvals.withdraw(name)?, approvals.studies()?);
     let mut text = format!(
-        "Withdrew the approval of {}. A running agent joins no further round; stop it to leave the one under way.",
+        "Withdrew the approval of {}. A running agent stops, and leaves the round under way.",
         list(&withdrawn)
     );
     if !others.is_empty() {

@@ -22,6 +22,7 @@ use wardround_site::{Agent, Stopped, check_state_owner};
 
 use crate::assignment::{Assignment, folder_of_run};
 use crate::confined_trainer::{self, Recipe};
+use crate::left_studies;
 use crate::spent_by_the_log::charge_forgotten_uploads;
 use crate::state_folders::{self, StateFolder};
 
@@ -69,7 +70,7 @@ pub async fn run(Args { kit: kit_dir, state, study, longest_poll, monitor, train
     if let Some(address) = monitor {
         monitor::start(address, vitals.clone(), longest_poll).await?;
     }
-    crate::left_studies::erase_secrets(&kit_dir);
+    left_studies::erase_secrets(&kit_dir);
     let approvals = Approvals::in_kit(&kit_dir);
     let work_for = async |study: &Name, series: Option<&Name>, folder: &Path| -> Result<()> {
         let policy = Policy::in_kit(&kit_dir)?;
@@ -89,6 +90,7 @@ pub async fn run(Args { kit: kit_dir, state, study, longest_poll, monitor, train
         let activity = Activity::open(&folder, vitals.clone())?;
         let (trainer, keep_confined) = recipe.start()?;
         let has_budget = Budget::charged_for(&kit_dir, approval.charter)?.is_some();
+        let withdrawal = left_studies::withdrawal_of(approval.clone());
         let agent = Agent::new(Kit::load(&kit_dir)?, approval, disk, trainer)
             .map_links(|link| activity.watch(link))
             .with_policy(policy)
@@ -111,9 +113,12 @@ pub async fn run(Args { kit: kit_dir, state, study, longest_poll, monitor, train
             }
         };
         tokio::select! {
-            ended = work => ended,
-            failed = keep_confined => failed,
+            ended = work => return ended,
+            failed = keep_confined => return failed,
+            () = withdrawal => {}
         }
+        wardround_net::blocking(move || left_studies::erase_secrets(&kit_dir)).await;
+        Err(Stopped::ApprovalWithdrawn(study.clone()).into())
     };
     match Assignment::of(&kit_dir, study.as_ref(), Some(&state))? {
         Assignment::Study(approval) => work_for(&approval.study, None, &state).await,

@@ -2,6 +2,7 @@
 //!
 //! `local-N.safetensors` holds those that go with version N: the result of training on version N - 1. A file stays for as long
 //! as the study keeps a version that it serves, since the study may go back to that version, or choose it as its best.
+//! Other files stay while there is room, since restoring a backup can bring a deleted version back.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -20,6 +21,10 @@ pub struct Files {
 
 /// The key of the tensors' hash in a file's metadata. The files of releases up to 0.4.0 have none.
 const CHECKSUM: &str = "wardround.blake3";
+/// The room for the files of versions that the study has deleted.
+const MOST_SURPLUS_BYTES: u64 = 256 << 20;
+/// The most spare room that a quota is asked for, beyond that for new files.
+const MOST_TRIED_BYTES: u64 = 128 << 20;
 
 impl Files {
     pub fn new(disk: Disk, returns: Vec<Return>) -> Self {
@@ -59,8 +64,8 @@ impl Files {
         self.disk.write_pieces_atomically(&file_name(number), [Ok(&header[..]), Ok(data)])
     }
 
-    /// Removes the files that serve no kept version. If the older ones then take more room than is still free, the oldest go
-    /// too. Those for `version` and for the best version always stay.
+    /// Removes older files until they leave as much room as they take. Those that serve no kept version go first, and those for
+    /// `version` and for the best version always stay.
     pub fn make_room(&self, version: u64, kept: &KeptVersions) -> io::Result<()> {
         let numbers = self.numbers()?;
         let serving = |versions: &[u64]| {
@@ -72,19 +77,25 @@ impl Files {
         let (older, surplus): (Vec<u64>, Vec<u64>) = numbers
             .difference(&needed)
             .partition(|number| wanted.as_ref().is_none_or(|it| it.contains(number)));
-        surplus.into_iter().try_for_each(|number| self.disk.remove(&file_name(number)))?;
 
-        let Some(&newest) = older.last() else { return Ok(()) };
-        let file_bytes = self.disk.open_file(&file_name(newest))?.len()?;
-        for (removed, &number) in older.iter().enumerate() {
-            if (older.len() - removed) as u64 * file_bytes <= self.disk.free_bytes()? {
+        let Some(&any) = older.last().or(surplus.last()) else { return Ok(()) };
+        let file_bytes = self.disk.open_file(&file_name(any))?.len()?;
+        let bytes_of = |files: usize| files as u64 * file_bytes;
+        for (removed, &number) in surplus.iter().chain(&older).enumerate() {
+            let taken = bytes_of(surplus.len() + older.len() - removed);
+            if bytes_of(surplus.len().saturating_sub(removed)) <= MOST_SURPLUS_BYTES
+                && taken <= self.disk.free_bytes()?
+                && self.disk.grants(taken.min(MOST_TRIED_BYTES) + bytes_of(2))
+            {
                 break;
             }
-            warn!(
-                version = number,
-                "deleting this version's local tensors, because the state folder is short of room. If the study goes \
-                 back to that version, the site cannot; give the folder more room to prevent that"
-            );
+            if removed >= surplus.len() {
+                warn!(
+                    version = number,
+                    "deleting this version's local tensors, because the state folder is short of room. If the study goes \
+                     back to that version, the site cannot; give the folder more room to prevent that"
+                );
+            }
             self.disk.remove(&file_name(number))?;
         }
         Ok(())
@@ -173,17 +184,47 @@ mod tests {
     }
 
     #[test]
-    fn a_file_stays_while_it_serves_a_kept_version() {
+    fn the_files_of_deleted_versions_stay_only_while_they_are_small() {
         let folder = tempfile::tempdir().unwrap();
         let files = Files::new(Disk::open(&folder).unwrap(), returns());
         let all = BTreeSet::from([1, 2, 3, 5, 6, 8, 10]);
-        all.iter().for_each(|&number| files.write(number, &tensors()).unwrap());
-        let left = |only: Option<Vec<u64>>| {
+        let left = |file_bytes: u64, only: Option<Vec<u64>>| {
+            for &number in &all {
+                files.disk.open_or_create(&file_name(number)).unwrap().set_len(file_bytes).unwrap();
+            }
             files.make_room(11, &KeptVersions { only, best: Some(6) }).unwrap();
             files.numbers().unwrap()
         };
-        assert_eq!(left(None), all);
-        assert_eq!(left(Some(vec![9, 10])), all, "that list is out of date");
-        assert_eq!(left(Some(vec![0, 7, 9, 11])), [3, 5, 6, 10].into());
+        assert_eq!(left(MOST_SURPLUS_BYTES, None), all);
+        assert_eq!(left(MOST_SURPLUS_BYTES, Some(vec![9, 10])), all, "that list is out of date");
+        assert_eq!(left(100, Some(vec![0, 7, 9, 11])), all, "a backup may bring the others back");
+        assert_eq!(left(MOST_SURPLUS_BYTES, Some(vec![0, 7, 9, 11])), [3, 5, 6, 8, 10].into());
+        assert_eq!(left(MOST_SURPLUS_BYTES + 1, Some(vec![0, 7, 9, 11])), [3, 5, 6, 10].into());
+    }
+
+    /// Turns down a write that would bring this folder's files above 2,000 bytes.
+    #[derive(Debug)]
+    struct Quota(std::path::PathBuf);
+
+    impl wardround_disk::Device for Quota {
+        fn write_at(&self, file: &std::fs::File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+            let used: u64 = std::fs::read_dir(&self.0)?.map(|it| it.unwrap().metadata().unwrap().len()).sum();
+            if used + bytes.len() as u64 > 2000 {
+                return Err(io::ErrorKind::QuotaExceeded.into());
+            }
+            wardround_disk::Plain.write_at(file, offset, bytes)
+        }
+    }
+
+    #[test]
+    fn older_files_never_fill_a_quota() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = Disk::open_on(folder.path(), std::sync::Arc::new(Quota(folder.path().into()))).unwrap();
+        let files = Files::new(disk, Vec::new());
+        for version in 0..100 {
+            files.make_room(version, &KeptVersions { only: None, best: Some(1) }).unwrap();
+            files.write(version + 1, &tensors()).unwrap();
+        }
+        assert!(files.numbers().unwrap().is_superset(&[1, 98, 99, 100].into()));
     }
 }

@@ -1,0 +1,13 @@
+# A site whose samples changed after each task kept withdrawing
+
+**Who found it.** An independent test of the fixes (Q7). The [fix for a stale weight](bug-stale-weight.md) had caused it.
+
+**How it showed.** Three trainers declared a new count whenever they asked for a task. Every second round was aborted, and sites that were out of step stalled the study.
+
+**The cause.** The next round opened before the trainer had asked again, so the site joined with the old count, and then had to withdraw.
+
+**The fix.** Once a change has cost a site a round, it joins later rounds only when its trainer has declared its count. It waits a minute at most, so that a hung trainer is still noticed and replaced. With noise all weights are 1, so no such wait can show.
+
+**The test** is `python/tests/test_changing_samples.py`.
+
+**The cost** is one round for the first change after each start of the agent.
