@@ -49,6 +49,8 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [What the root signs, and what a hospital approves](charter.md)
 - [A charter that can grow, beside the old ones](charter-that-grows.md)
 - [A hospital controls and sees what leaves it](hospital-control.md)
+- [One gate for every sum that is opened](one-gate.md)
+- [Letting the cap on weights rise again](raising-the-cap.md)
 
 ## The coordinator
 
@@ -89,6 +91,8 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [A whole pretrained model as an example](vit-example.md)
 - [A returning replica votes before it has copied what it missed](returning-replica.md)
 - [A replica with a thin link steps aside](thin-link.md)
+- [One list of reasons to keep a version](reasons-to-keep.md)
+- [The step from format 8 to format 9](format-9.md)
 
 ## The site
 
@@ -203,7 +207,6 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A node on a new volume was said to be on the wrong data folder](bug-new-volume-not-empty.md)
 - [A node that caught up by a snapshot raised a false alarm of forgotten audit lines](bug-false-alarm-of-forgotten-lines.md)
 - [A node that was cut off served a revoked reader](bug-revoked-reader.md)
-- [A node's failure could cost a punctual site its round](bug-punctual-site-left-out.md)
 - [A read-only kit could show an older version as the newest](bug-read-only-kit.md)
 - [A probe could make a rebooted replica's farewell useless](bug-probe-spoils-farewell.md)
 - [A replica could read gigabytes from an aggregator that it asked for a small model](bug-long-model-from-aggregator.md)
@@ -351,38 +354,196 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [Long queues between the replicas pause the log](bug-queues-pause-the-log.md)
 - [Cut links can make three replicas of five late, and the study then stands still](bug-three-late-replicas.md)
 
+## Bugs of release 0.4.0 that are fixed
+
+Independent tests of commit `93843a8` found most of these. Some came with the fix for another, and were in no release.
+
+- [A Flower client with batch normalization withdrew from every round](bug-numbered-counter.md)
+- [A `[sums]` table let two studies start from one model](bug-sums-hide-the-same-model.md)
+- [A backup could be replaced by a worse one](bug-backup-gets-worse.md)
+- [A blurred AUROC was far outside its stated error, and reached targets falsely](bug-blurred-areas.md)
+- [A crash could leave a stale tail beside a snapshot](bug-stale-tail-beside-a-snapshot.md)
+- [A cut-off node told agents that a running study had ended](bug-stale-end-of-study.md)
+- [A damaged line break brought back a budget's higher limit](bug-budget-drops-its-last-line.md)
+- [A deleted version stayed on the disks, or was still served](bug-deleted-version-stays.md)
+- [A folder that was migrated from stale reports could become the cluster](bug-lone-migrated-folder.md)
+- [A late update that named no round was counted in the next one](bug-unnamed-late-update.md)
+- [A metric named `provenance` hid the figures' provenance](bug-metric-named-provenance.md)
+- [A misplaced policy was ignored, and a study with "policy" in its name disabled the kit](bug-misplaced-policy.md)
+- [A model that was loaded and saved lost its ties](bug-loaded-model-loses-ties.md)
+- [A node that is started on a backup destroys it](bug-node-on-a-backup.md)
+- [A noted tie counted twice in the clip](bug-tie-counts-twice.md)
+- [A rate in percent, or a flag with other codes, put one patient into the log](bug-coded-flags.md)
+- [A rebooted agent of a series went back to ended runs](bug-series-forgets-ended-runs.md)
+- [A repeated step had another blur, which showed where one site had moved](bug-blur-changes.md)
+- [A replica that cannot catch up kept the lead](bug-full-replica-leads.md)
+- [A replica that is resumed with its memory skips the recovery gate](bug-resumed-with-memory.md)
+- [A restarted trainer's update had the weight of the process before it](bug-stale-weight.md)
+- [A restore reset local tensors, and kept ones filled a quota](bug-local-tensors-and-room.md)
+- [A round can start without the room for its uploads](bug-room-for-uploads.md)
+- [A rule for deleting took versions that the root wanted](bug-rule-deletes-wanted-versions.md)
+- [A safeguard typed below `[settings]` was signed and had no effect](bug-key-below-settings.md)
+- [A second alliance's admission replaced a kit's root key](bug-accept-replaces-the-root.md)
+- [A setting could erase `ACCEPTED RISK` from the screen](bug-setting-erases-the-terms.md)
+- [A site deleted the local tensors of the best version, and of any that the study went back to](bug-local-tensors-deleted.md)
+- [A site missed the round that waited for its hours](bug-hours-lose-invitation.md)
+- [A site that left a study kept its upload, with the secrets that unmask it](bug-secrets-after-leaving.md)
+- [A site whose samples changed after each task kept withdrawing](bug-changing-samples.md)
+- [A study could start outside its signed time box](bug-start-outside-the-time-box.md)
+- [A study that the backup lacked opened a second sum with no waiver](bug-restarted-study-no-waiver.md)
+- [A sum that one site alone moved was opened, if it moved only integers](bug-lone-integer-mover.md)
+- [A tie with one frozen or local name stopped the learning](bug-tie-across-kinds.md)
+- [A torn line in the kit's list of state folders swallowed the next one](bug-torn-list-of-state-folders.md)
+- [A wrong `--out` replaced the root key, and a failed download destroyed the model behind a link](bug-out-replaces-keys.md)
+- [After going back, the best version could be the untrained model](bug-best-is-the-untrained-model.md)
+- [An admission displaced another hospital, and old admissions undid renewals](bug-admissions-displace-members.md)
+- [An agent asked for a deleted version for ever](bug-deleted-download.md)
+- [An agent that was upgraded before the nodes locked its hospital out](bug-early-agent.md)
+- [An amendment during the scoring round renewed no patience](bug-amendment-renews-no-patience.md)
+- [An exported folder loaded rounded, or not at all](bug-exported-folders.md)
+- [An operator's act made a version that no node had](bug-version-that-nobody-has.md)
+- [An unchanged study of release 0.2.0 could be neither started nor amended](bug-old-first-model-refused.md)
+- [Approvals were matched by the shape of their names](bug-approvals-by-name.md)
+- [Changed samples, or idle sites, left one site's update as the difference of two sums](bug-terms-differ.md)
+- [Cox regression diverged on a strong risk factor](bug-newton-overshoots.md)
+- [Damaged frozen tensors reached a restarted trainer](bug-damaged-frozen-part.md)
+- [Damaged local tensors were used, and the sound copy was then deleted](bug-damaged-local-tensors.md)
+- [FLARE scripts failed in every second round, grew, or were killed while they loaded](bug-flare-process.md)
+- [FedAdam with a low `beta2` missed its precision fiftyfold](bug-adaptive-divisor.md)
+- [Finished studies stayed in every snapshot, and slowed the later ones](bug-finished-studies-fill-snapshots.md)
+- [Flower's lists became one number, and a function's privacy mod ran](bug-flower-lists-and-mods.md)
+- [Forests had wrong leaves, lost columns and no gains](bug-forest-accuracy.md)
+- [Four ways in which milestones failed](bug-milestones-miss-cases.md)
+- [Frozen tensors were stored again and again](bug-frozen-tensors-stored-again.md)
+- [Going back across an upgrade showed one site's update](bug-old-sums-unweighed.md)
+- [Going back lost the bound on outliers](bug-restore-loses-clipping.md)
+- [Idle or absent sites stalled a study, or flattened its weights for good](bug-idle-sites-flatten-weights.md)
+- [Intact replicas elected nobody](bug-intact-replicas-elect-nobody.md)
+- [Missing values were used as numbers](bug-missing-values.md)
+- [Named columns were pooled by position](bug-column-order.md)
+- [One damaged optimizer state made a whole backup useless](bug-optimizer-state-spoils-backup.md)
+- [One real-valued figure in a hundred was blurred as a count](bug-real-figures-blurred.md)
+- [One study's lost model took every study down](bug-one-lost-model-stops-all.md)
+- [Pooling shards rounded a mean, and one hospital's count showed](bug-shards-rounded-means.md)
+- [Ranks that disagreed were counted](bug-ranks-differ.md)
+- [Rare stalls of a majority that runs](bug-rare-stalls-of-replicas.md)
+- [Refusals were logged under a study that they did not concern](bug-refusals-in-the-wrong-study.md)
+- [Rounding spoiled regressions with many columns or odd units](bug-regression-rounding.md)
+- [Running agents ignored a restored cluster's changes of nodes](bug-agents-lose-restored-cluster.md)
+- [SCAFFOLD stopped after a restore, and once it had converged](bug-scaffold-stops.md)
+- [Several commands said what was not so, or panicked on a full disk](bug-commands-say-untruths.md)
+- [Shown sites undercut a hospital's `least_quorum`](bug-shown-sites-undercut-the-quorum.md)
+- [Small entries filled the disks through the log](bug-log-outgrows-its-bound.md)
+- [Table 1's quartiles were wrong](bug-table-one.md)
+- [The Python package destroyed earlier files](bug-python-overwrites.md)
+- [The advice of `status` could lose saved versions](bug-advice-to-trust-an-old-disk.md)
+- [The agents of a series missed a restore](bug-series-misses-a-restore.md)
+- [The example in R sent an infinite loss as text](bug-infinite-loss-in-r.md)
+- [The exports crashed on a shown site's hidden figure](bug-export-crashes.md)
+- [The site's service stopped every trainer with several ranks](bug-service-stops-ranks.md)
+- [Three rules for a failed write, and none for quotas or inodes](bug-three-rules-for-a-failed-write.md)
+- [Two agents of one hospital worked for one study, which then saved nothing](bug-two-agents-in-one-study.md)
+- [Two alerts fired for healthy studies, and the dashboard called a stalled one healthy](bug-monitors-mislead.md)
+- [Two runs of a series gave one hospital's named sums](bug-series-sums-subtract.md)
+- [Two studies that started at once passed the rule on one model](bug-two-starts-at-once.md)
+- [Two tensors that move alike showed which rows a hospital had blurred](bug-twins-show-the-blur.md)
+- [Under a rule for deleting, a backup lost versions that it listed](bug-backup-loses-held-versions.md)
+- [Under plain averaging, an ordinary vector was held at zero](bug-vector-held-at-zero.md)
+- [Whole bytes were called damaged, and a bad sector was never mended](bug-whole-bytes-called-damaged.md)
+- [With named sums, going back to version 0 dropped three sites for good](bug-kept-sites-after-restore.md)
+- [With noise, `dev` and `simulate` succeeded although every trainer always failed](bug-trial-of-noise-alone.md)
+- [With noise, a script was killed before its ten seconds were up](bug-no-time-to-exit.md)
+- [Withdrawing and then stopping the agent left the round's secrets](bug-withdrawal-leaves-secrets.md)
+- [Work that could not succeed neither stopped nor showed](bug-work-fails-unseen.md)
+- [`--uploads-made` charged one run's count to every run of a series](bug-series-charged-for-every-run.md)
+- [`audit export --site` left out the waiver that names the site](bug-export-omits-a-sites-waiver.md)
+- [`dev` overwrote the last run's history and best model](bug-dev-loses-the-best.md)
+- [`doctor` ran the trainer unconfined, and passed what the agent refuses](bug-doctor-misses.md)
+- [`ssh` failed as a confined launcher](bug-ssh-as-a-launcher.md)
+- [`task.add` lost the batches of threads and child processes](bug-lost-batches.md)
+
 ## Bugs that are open
 
-[The README](../docs/known-issues.md) sorts these by the harm that they do.
+[The README](../README.md#known-issues) sorts these by the harm that they do.
 
+- [A bit that flips in a node's memory goes unnoticed in four places](bug-unchecked-flips.md)
+- [A confined trainer keeps the network, its user's other rights and copies of the kit](bug-trainer-keeps-rights.md)
+- [A contested tensor names the honest site whose update differs](bug-contested-tensor.md)
+- [A copy of a state folder gives the round's update](bug-state-folder-shows-update.md)
+- [A crafted model makes a patient's record readable from the sum](bug-crafted-models.md)
+- [A false median switches the signed clipping off](bug-false-median.md)
+- [A flood's last requests are not counted if their node stops](bug-refusals-lost-at-a-stop.md)
+- [A hostile site can choose the side of the versions that count it](bug-side-spoiled.md)
 - [A hostile trainer could reach some of what its confinement is to hide](bug-trainer-escapes.md)
-- [A round can start without the room for its uploads](bug-room-for-uploads.md)
-- [An honest neighbour of two silent sites is benched](bug-honest-neighbour-benched.md)
 - [A hung trainer holds a round for more than ten time boxes if those are very short](bug-more-than-ten-boxes.md)
+- [A large model's round is repeated where release 0.3.0 saved it](bug-needless-repeats.md)
+- [A launcher that relays through pipes carries the unmasked update](bug-launchers-carry-updates.md)
+- [A lying coordinator can save a model that is not the mean](bug-false-mean.md)
+- [A member can add about 40 MB of audit lines a day](bug-member-fills-the-log.md)
+- [A migrated study keeps the faults of its first model](bug-old-first-models.md)
+- [A missing site holds a round for a day, or a study of named sums for good](bug-required-site-missing.md)
+- [A named sum can show a single patient](bug-sums-show-patients.md)
+- [A needed site that loses its state in two spoiled rounds needs an operator](bug-state-lost-twice.md)
+- [A needed site that reboots before its upload costs everyone's round](bug-reboot-costs-the-round.md)
 - [A node that is cut off shows its status to revoked members](bug-revoked-staff.md)
+- [A node that is only somewhat slow does not step aside](bug-slow-node-stays.md)
 - [A node's memory grows with every version](bug-memory-grows.md)
 - [A party that has reached only a thief since a rotation of the key still trusts the thief](bug-thief-after-rotation.md)
+- [A punctual site can be left out of a round](bug-punctual-site-left-out.md)
 - [A replica that lies can destroy the log](bug-lying-replica.md)
-- [A version can be the update of one site whose step dwarfs all the others](bug-large-update-shows.md)
+- [A restore forgets the revocations and convictions after its backup](bug-restore-forgets-revocations.md)
+- [A retry in which another site is the idle one shows the nodes two sites' updates](bug-idle-sites-swap.md)
+- [A round can be lost for want of holders while a quorum is online](bug-too-few-holders.md)
+- [A running variance whose mean is below zero is saved as zero](bug-variance-floor.md)
+- [A site that claims many records holds a round for ten boxes](bug-claimed-records-stretch.md)
 - [A site that is restored from a copy forgets what it has sent and spent](bug-restored-site-forgets.md)
+- [A site that is revoked after the opening is still counted](bug-revoked-after-the-opening.md)
+- [A site's absence can choose the best version](bug-best-of-other-sites.md)
 - [A small study waits for the root where going on would expose a site](bug-retry-waits-for-root.md)
-- [With exact metrics, a hidden count can sometimes be worked out](bug-hidden-count-follows.md)
-- [An aggregator that lies can keep the sites that poll it out of every round](bug-aggregator-holds-its-sites.md)
-- [Two evaluations of one model can show one hospital's figures](bug-figures-of-one-model.md)
-- [With named sums, one site can have every round aborted](bug-one-site-disagrees.md)
+- [A spoiler can go unnamed, or return](bug-spoiler-unnamed.md)
+- [A study stalls on a needed site whose few values cannot be blurred](bug-few-values-stall.md)
+- [A sum that is only just balanced is still nearly its heaviest site's update](bug-heavy-site-shows.md)
+- [A version can be the update of one site whose step dwarfs all the others](bug-large-update-shows.md)
 - [A withdrawal can tell a lying coordinator whether a patient is at a named site](bug-telling-withdrawal.md)
-- [An agent that stops for lack of time shows a bound on its number of patients](bug-refusal-shows-patient-count.md)
-- [Old copies of a whole former cluster can run again](bug-copies-of-removed-nodes.md)
-- [With noise, tied weights that the first model does not note use up the clip](bug-ties-unnoticed.md)
-- [A large model's round is repeated where release 0.3.0 saved it](bug-needless-repeats.md)
-- [One hostile site can have rounds repeated, or make uploads far longer](bug-repeats-on-purpose.md)
-- [While the cap on weights may not fall, an idle site can have every round aborted](bug-idle-site.md)
-- [The sites refuse the last version of a study that was stopped in mid-round](bug-stop-blocks-next-study.md)
-- [Poison of an ordinary size is counted](bug-ordinary-poison.md)
-- [The retry of an aborted sum can show how a site's records have changed](bug-retry-shows-records.md)
-- [Two attempts at a round show the nodes one site's size class](bug-size-classes.md)
-- [Versions and the log are lost if every copy of them is](bug-every-copy-lost.md)
 - [After `--trust-disk`, a silent replica that comes back can vouch for an old disk](bug-forced-start-leaves-a-proof.md)
+- [After most machines are put back whole, `mend-logs` can join two histories](bug-restored-machines-reuse-ids.md)
+- [Among more than twelve very unequal sites, the search can miss a safe retry](bug-retry-search-misses.md)
+- [An agent that stops for lack of time shows a bound on its number of patients](bug-refusal-shows-patient-count.md)
+- [An aggregator can spoil one round of each study](bug-aggregator-spoils-a-round.md)
+- [An aggregator that lies can keep the sites that poll it out of every round](bug-aggregator-holds-its-sites.md)
+- [An honest neighbour of two silent sites is benched](bug-honest-neighbour-benched.md)
+- [An honest site that reboots before an honest wrap is suspended](bug-reboot-before-a-wrap.md)
+- [At a coarse `precision`, a light site can send more than its share](bug-rounding-room.md)
+- [Benching does not find two poisoners](bug-two-poisoners.md)
+- [Colluders cost one round each](bug-colluders-cost-rounds.md)
+- [During validation, a replica's disk holds a sum that may never be saved](bug-unsaved-sum-on-disk.md)
+- [Equal shards that are not declared undercount a site](bug-equal-shards.md)
+- [Holders that withhold their shares abort rounds unnamed](bug-unnamed-holders.md)
+- [If all updates grow after a lost sum that clipped a site, the study waits for the root](bug-grown-updates-wait.md)
+- [In half precision, or where steps nearly cancel, a step is not within `precision`](bug-format-noise.md)
+- [Many tensors take agents and nodes past their bounds on memory](bug-many-tensors.md)
+- [Old copies of a whole former cluster can run again](bug-copies-of-removed-nodes.md)
+- [One hostile site can have rounds repeated, or make uploads far longer](bug-repeats-on-purpose.md)
+- [One site's false figure can pick the best version, and end the training](bug-false-figure-picks-the-best.md)
+- [Poison of an ordinary size is counted](bug-ordinary-poison.md)
+- [Small counts can still follow from figures that are shown](bug-other-counts-show.md)
+- [Some caps on weights never rise again](bug-cap-stays-low.md)
+- [The monitoring port names the studies, and an export shows other studies' pace](bug-studies-show-to-outsiders.md)
+- [The retry of an aborted sum can show how a site's records have changed](bug-retry-shows-records.md)
+- [The sites refuse the last version of a study that was stopped in mid-round](bug-stop-blocks-next-study.md)
+- [The time at which a site comes online is outside its epsilon](bug-outside-epsilon.md)
+- [The waiver that ends a wait for a missing site shows that site's update](bug-waiver-shows-update.md)
+- [Tied weights that the first model does not note can drift apart, or use up the clip](bug-ties-unnoticed.md)
+- [Two attempts at a round show the nodes one site's size class](bug-size-classes.md)
+- [Two evaluations of one model can show one hospital's figures](bug-figures-of-one-model.md)
+- [Two studies from nearly the same model show a hospital's update](bug-nearly-equal-models.md)
+- [Updates with few values can still be read in some cases](bug-blur-leaves-traces.md)
+- [Versions and the log are lost if every copy of them is](bug-every-copy-lost.md)
+- [While the cap on weights may not fall, an idle site can have every round aborted](bug-idle-site.md)
+- [With exact metrics, a hidden count can sometimes be worked out](bug-hidden-count-follows.md)
+- [With named sums, one site can have every round aborted](bug-one-site-disagrees.md)
+- [With noise, an agent passes its bound on memory](bug-noise-needs-memory.md)
 - [With one replica of three gone, another that loses power waits for an operator](bug-power-loss-with-one-gone.md)
 - [Without noise, a value that only one site moved shows in the sum, and so does an update on a grid of its own](bug-values-show-in-sum.md)
 - [Without noise, sums over different sets of sites can be subtracted](bug-sums-subtract.md)
+- [`audit verify` takes the weight of an absent site on trust](bug-cap-weights-unproven.md)

@@ -532,7 +532,7 @@ On that commit no step was wrong, the worst error being 6.1e-5, and no run lost 
 | Held in part | B16, D19, D22, D33, D35, D38, D39, D40 | As far as in [the fifth check](#the-verdicts-of-the-fifth-check). For D35, the suspended site was not convicted |
 | Held | B1 to B5, B9 to B12, B14, R2, R4, D1 to D14, D17, D18, D20, D21, D23 to D31, D34, D36, D37 | D34 only in the timetables, with the hospital as the unit |
 
-*Held* means only that no record broke the promise. [The known issues](../docs/known-issues.md) break more of them, in ways that the check does not play.
+*Held* means only that no record broke the promise. [The known issues](../README.md#known-issues) break more of them, in ways that the check does not play.
 
 ### The runs of the sixth check
 
@@ -588,7 +588,7 @@ No step was wrong, the worst error being 6.1e-5, and no run lost or changed a sa
 | Held in part | B16, D19, D22, D33, D35, D38, D39, D40 | As far as in [the fifth check](#the-verdicts-of-the-fifth-check). For D35, no honest site was convicted or suspended |
 | Held | B1 to B5, B9 to B12, B14, R2, R4, D1 to D14, D17, D18, D20, D21, D23 to D31, D34, D36, D37 | D34 only in the timetables, with the hospital as the unit |
 
-*Held* means only that no record broke the promise. [The known issues](../docs/known-issues.md) break more of them, in ways that the check does not play.
+*Held* means only that no record broke the promise. [The known issues](../README.md#known-issues) break more of them, in ways that the check does not play.
 
 ### The runs of the seventh check
 
@@ -834,7 +834,7 @@ The check has no lying coordinator, real trainer or second machine, and its larg
 The eleventh check is that of release 0.4.0. It adds [eight promises](../bench/promises/PROMISES.md#added-with-aggregators-uploads-choosing-a-model-blurring-and-the-hidden-side), N36 to N43. Its maker wrote none of the system and none of the fixes.
 
 **On commit `228019e6`, the runs show 10 of the 61 frozen promises broken. Another 43 held, and 8 held as far as a record shows.** The ten are those of the tenth check, and eleven episodes show them. No step was wrong, and no honest site was convicted.
-Five more runs failed, [for reasons that lie in the check](#the-runs-of-the-eleventh-check), and this count leaves those out. It also leaves out [the known issues](../docs/known-issues.md) that no episode plays. Those break at least D17, D28, D38 and D40 at full strength.
+Five more runs failed, [for reasons that lie in the check](#the-runs-of-the-eleventh-check), and this count leaves those out. It also leaves out [the known issues](../README.md#known-issues) that no episode plays. Those break at least D17, D28, D38 and D40 at full strength.
 
 | Verdict | Promises | Why, or how far |
 |---|---|---|

@@ -5,7 +5,7 @@ This was that release's entry in the changelog, which now has only a summary.
 **This release does not work beside 0.2.0.** It turns away the nodes, agents and commands of 0.2.0, because they have flaws that can lose a saved model or reveal a hospital's update.
 It reads all that 0.2.0 stored. Upgrade all nodes at once and then every agent, and run `wardround cluster finish-upgrade`. Until that command, the cluster lacks many of the fixes below.
 With the patient as the unit, trainers must be upgraded too. In JSON, a study's status has lost the key `retry_wait.deadline`, and `study start` the key `same_model_as`.
-It has protocol 7 and formats 6 and 7. [Known issues](../docs/known-issues.md) lists the bugs that are still open, and [the journal](cost-of-the-fixes.md) what the fixes cost.
+It has protocol 7 and formats 6 and 7. [Known issues](../README.md#known-issues) lists the bugs that are still open, and [the journal](cost-of-the-fixes.md) what the fixes cost.
 
 ### New
 
