@@ -78,7 +78,8 @@ pub async fn run(Args { kit: kit_dir, state, study, longest_poll, monitor, train
         let approval = approvals.choose(Some(study))?;
         check_state_owner(folder, &kit, approval.charter)?;
         Disk::open(folder)?;
-        let _only_agent = state_folders::become_the_agent_for(&approval)?;
+        // While it waits for its folder to be hidden, it must not keep out an agent that returns to its own.
+        drop(state_folders::become_the_agent_for(&approval)?);
         // The agent follows no symbolic link from here on, since the trainer could point it elsewhere.
         let (kit_dir, folder) = (kit_dir.canonicalize()?, folder.canonicalize()?);
         let state = state.canonicalize()?;
@@ -87,6 +88,7 @@ pub async fn run(Args { kit: kit_dir, state, study, longest_poll, monitor, train
         recipe.check()?;
         confined_trainer::claim(&kit_dir, &StateFolder::new(study.clone(), folder.clone())?).await?;
         let (approval, disk) = (Approvals::in_kit(&kit_dir).choose(Some(study))?, Disk::open(&folder)?);
+        let _only_agent = state_folders::become_the_agent_for(&approval)?;
         let activity = Activity::open(&folder, vitals.clone())?;
         let (trainer, keep_confined) = recipe.start()?;
         let has_budget = Budget::charged_for(&kit_dir, approval.charter)?.is_some();
