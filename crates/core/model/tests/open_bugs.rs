@@ -2,7 +2,6 @@
 
 mod round;
 
-use half::bf16;
 use rand::prelude::*;
 use round::{Study, WEIGHTS};
 use wardround_model::{DType, Model, Optimizer, OptimizerSettings, Tensor, Update};
@@ -19,9 +18,10 @@ fn values(model: &Model) -> Vec<f64> {
 #[should_panic(expected = "known issue: format-noise")]
 fn a_step_in_bfloat16_is_within_the_precision_of_the_mean_of_exact_updates() {
     const LEN: usize = 1000;
-    let ones = (Tensor::new("w", [LEN], DType::BF16), bf16::ONE.to_le_bytes().repeat(LEN));
+    // A file in bfloat16 would round the noise in this mean away.
+    let ones = (Tensor::new("w", [LEN], DType::F32), 1f32.to_le_bytes().repeat(LEN));
     let mut study = Study::new(Model::from_tensors([ones]).unwrap(), Optimizer::default(), 1.0);
-    // The format holds each site's new values exactly, and their mean too.
+    // bfloat16 holds each site's new values exactly, and their mean too.
     let mut rng = SmallRng::seed_from_u64(1);
     let steps = Vec::from_iter((0..LEN).map(|_| rng.random_range(1..30) as f32 / 128.0));
     let mut updates = vec![steps.clone(); WEIGHTS.len()];

@@ -35,7 +35,9 @@ impl TrainJob {
         let model = model.only(|tensor| invitation.charter.body.tensors.is_averaged(tensor));
         let has_joined_with =
             |samples| invitation.is_scoring || invitation.charter.body.weight_of(samples) == weight;
-        let [least, most] = [0, u64::MAX].map(|end| if has_joined_with(end) { end } else { weight.into() });
+        // A site that only scores has declared one sample, and has no weight.
+        let declared = u64::from(weight.max(1));
+        let [least, most] = [0, u64::MAX].map(|end| if has_joined_with(end) { end } else { declared });
         let samples = least..=most;
         Ok(Task {
             study: invitation.charter.body.name.to_string(),
