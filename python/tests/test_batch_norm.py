@@ -72,5 +72,5 @@ def test_a_numbered_scale_that_looks_like_a_variance_gets_the_optimizers_step(tm
 def test_noise_takes_no_numbered_variance_below_zero(tmp_path):
     """The layer is pretrained and has no counter, as in Keras."""
     layer = [np.linspace(-1, 1, 64)] * 3 + [np.logspace(-4, 0, 64)]
-    keys = SHORT_ROUNDS | {"privacy": HOSPITAL, "running_variances": ["3"]}
+    keys = SHORT_ROUNDS | {"privacy": HOSPITAL, "running_variances": ["3"], "tied": {}}
     assert last_version(tmp_path, layer, **keys)["3"].min() >= 0

@@ -40,6 +40,7 @@ def sign_second(scripted: Scripted, first: wardround.Weights, **changes) -> None
 
 def found_another_cluster(scripted: Scripted) -> None:
     scripted.lose(*NODES)
+    scripted.accept_loss(*NODES)
     for kit in ("operator", *scripted.sites):
         scripted.forget_versions(kit)
     scripted.start_nodes()
