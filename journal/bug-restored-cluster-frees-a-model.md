@@ -12,4 +12,4 @@ They took part, and the two steps gave the fourth site's update with a cosine of
 
 **The test.** `test_the_sites_still_refuse_a_model_whose_opened_sum_was_lost_with_the_cluster` in [`test_same_model.py`](../python/tests/test_same_model.py). Its case `lagging_disk` failed with the first fix, and the other three without it.
 
-**The cost.** [The stall that the strike had mended](bug-stop-blocks-next-study.md) is open again.
+**The cost.** [The stall that the strike had mended](bug-stop-blocks-next-study.md) came back. Its later fix lets a site free a model only on its own knowledge as a holder.

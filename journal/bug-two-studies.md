@@ -20,4 +20,4 @@ Models that are only nearly equal [remain](bug-sums-subtract.md). An agent whose
 **The cost.** A study that is signed again to change a limit needs new weights or the accepted risk. Each agent hashes the model's values in every round, and syncs one line of about 310 bytes to its kit for each version.
 
 **An independent review** tried variants on real processes. The same values in float64 passed the cluster, and the sites withdrew, as intended. A model with one value changed, or with one unused tensor added, passed both and gave a site's update at a cosine of 1.000000.
-Its trainer ignored the model, but any trainer's steps from such models are nearly equal. It also found that the fix [blocks a study that follows one which was stopped in mid-round](bug-stop-blocks-next-study.md), which is open.
+Its trainer ignored the model, but any trainer's steps from such models are nearly equal. It also found that the fix [blocks a study that follows one which was stopped in mid-round](bug-stop-blocks-next-study.md), which is partly open.

@@ -12,6 +12,7 @@ import wardround
 from alliance import NODES, SMALLEST_STUDY
 from cluster import wait_for
 from known_issue import known_issue, promise
+from mishaps import lose_memory
 from scripted import SMALL_STEPS, Scripted
 
 START = "study start study.toml --charter charter.json --kit operator --timeout 300s"
@@ -85,27 +86,75 @@ def test_a_finished_study_is_not_reopened_once_another_has_started_from_its_last
     assert piloted.operate("status --study test")["finished"]
 
 
-@known_issue("stop-blocks-next-study")
-def test_a_study_starts_from_the_last_version_of_one_that_was_stopped_in_mid_round(scripted):
-    held = 'while site == 3 and task.study == "test" and not task.cancelled: __import__("time").sleep(0.1)'
-    scripted.open(f"{SMALL_STEPS}\n{held}", samples=[100] * 4)
-    assert scripted.sign()
+def begin_a_round_that_waits(scripted: Scripted, sites: int, quorum: int) -> None:
+    """One upload is missing for as long as the file `notes/go` is."""
+    waits = f'site >= {quorum - 1} and task.study == "test" and not os.path.exists("notes/go")'
+    held = f'while {waits} and not task.cancelled: __import__("time").sleep(0.1)'
+    scripted.open(f"{SMALL_STEPS}\n{held}", samples=[100 - 7 * site for site in range(sites)])
+    assert scripted.sign(quorum=quorum, expected_training_s=600)
     scripted.launch()
     scripted.allow(1)
-    wait_for(lambda: len(scripted.audit("accepted")) == 3, "the uploads")
+    wait_for(lambda: len(scripted.audit("accepted")) == quorum - 1, "the uploads")
+
+
+def stop_and_wait(scripted: Scripted) -> None:
     scripted.operate("study stop")
-    scripted.end(*scripted.sites)
-    for site in scripted.sites:
+    wait_for(lambda: all(map(scripted.has_exited, scripted.sites)), "the agents to finish")
+
+
+def sites_that_refuse_the_first_model(scripted: Scripted, sites: list[str]) -> set[str]:
+    """Starts a second study from it, which needs all these sites."""
+    for site in sites:
         (scripted.folder / f"{site}.state").rename(scripted.folder / f"{site}.pilot")
-    sign_second(scripted, scripted.model(0))
+    sign_second(scripted, scripted.model(0), invite=len(sites), quorum=len(sites))
     scripted.attempt(START, check=True)
-    scripted.start_agents(*scripted.sites[:3], options="--study second")
+    scripted.start_agents(*sites, options="--study second")
 
-    def refusals() -> list[dict]:
-        return [line for line in scripted.audit("withdrew") if line["cause"] == "same_model"]
+    def refusing() -> set[str]:
+        return {line["site"] for line in scripted.audit("withdrew") if line["cause"] == "same_model"}
 
-    wait_for(lambda: scripted.audit("saved") or refusals(), "the second study's first round")
-    promise(not refusals(), "the sites withdrew, although no sum was opened on that model")
+    wait_for(lambda: scripted.audit("saved") or refusing(), "the second study's first round")
+    return refusing()
+
+
+@pytest.mark.parametrize(("sites", "quorum"), [(3, 3), (4, 4), (5, 4), (12, 8)])
+def test_a_study_starts_from_the_last_version_of_one_that_was_stopped_in_mid_round(scripted, sites, quorum):
+    begin_a_round_that_waits(scripted, sites, quorum)
+    stop_and_wait(scripted)
+    assert not sites_that_refuse_the_first_model(scripted, scripted.sites)
+
+
+@known_issue("stop-blocks-next-study")
+def test_so_it_does_if_the_agents_were_ended_before_the_study(scripted):
+    begin_a_round_that_waits(scripted, 4, 4)
+    scripted.end(*scripted.sites)
+    scripted.operate("study stop")
+    refusing = sites_that_refuse_the_first_model(scripted, scripted.sites[:3])
+    promise(not refusing, "the sites withdrew, although no sum was opened on that model")
+
+
+def test_the_sites_keep_a_model_if_the_cluster_stops_a_round_whose_sum_it_has_forgotten(scripted):
+    """The nodes' disks and kits go back to the middle of the round, while the agents go on running."""
+    begin_a_round_that_waits(scripted, 4, 4)
+    folders = [scripted.folder / f"{kind}-{node}" for kind in ("data", "node") for node in NODES]
+    scripted.end(*(f"node-{node}" for node in NODES))
+    for folder in folders:
+        shutil.copytree(folder, folder.with_suffix(".old"))
+    scripted.start_nodes()
+    scripted.write("notes/go", "")
+    wait_for(lambda: scripted.audit("saved"), "the version")
+    scripted.end(*(f"node-{node}" for node in NODES))
+    for folder in folders:
+        lose_memory(folder)
+        shutil.rmtree(folder)
+        folder.with_suffix(".old").rename(folder)
+    scripted.forget_versions("operator")
+    for node in NODES:
+        scripted.start_node(node, "--trust-disk")
+    scripted.operate("cluster wait")
+    stop_and_wait(scripted)
+    assert "the study has ended" in scripted.log("s0") and not scripted.audit("saved")
+    assert sites_that_refuse_the_first_model(scripted, scripted.sites[:3])
 
 
 def test_the_sites_still_refuse_a_model_on_which_the_finished_study_opened_a_sum(piloted):

@@ -36,6 +36,7 @@ use super::stopped::Stopped;
 use super::store::MemoryFile;
 use super::terms_log::TermsLog;
 use super::training::Training;
+use super::training::unopened::Unopened;
 use super::training::uplink::Uplink;
 use super::training::used_models::UsedModels;
 use super::under_way::UnderWay;
@@ -71,6 +72,8 @@ pub(super) struct Driver<T, L> {
     round_began: Instant,
     /// What came with the last invitation.
     kept_versions: KeptVersions,
+    used_models: Option<UsedModels>,
+    unopened: Unopened,
 }
 
 /// All that the agent keeps on disk.
@@ -132,7 +135,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
                 uplink.clone(),
                 spending.clone(),
                 space,
-                used_models,
+                used_models.clone(),
                 blur_secret,
             ))),
             jobs: Jobs { workers: Workers::default(), spending, uplink },
@@ -144,6 +147,8 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             has_told_of_other_studies: false,
             round_began: Instant::now(),
             kept_versions: KeptVersions::default(),
+            used_models,
+            unopened: Unopened::default(),
         }
     }
 
@@ -178,6 +183,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
                 if let Some(kept) = site_events.kept_versions.take() {
                     self.kept_versions = kept;
                 }
+                self.free_unopened_model(site_events).await;
                 self.check_other_studies(site_events)?;
                 self.check_approval(site_events).await?;
                 self.policy_filter.filter(&site, site_events);
@@ -240,6 +246,15 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             self.spawn_until(self.study_over.clone(), async move {
                 Ok(Some(Input::Samples(samples_of(&mut training.trainer, &nodes).await)))
             });
+        }
+    }
+
+    async fn free_unopened_model(&mut self, site_events: &SiteEvents) {
+        if let Some((finding, record)) = self.unopened.hear(site_events).zip(self.used_models.clone())
+            && let Some(line) = record.settle(finding)
+            && let Err(error) = blocking(move || record.append(&line)).await
+        {
+            warn!(%error, "the kit cannot record that the study's last model is unused, so the site will refuse it in others");
         }
     }
 

@@ -230,6 +230,7 @@ impl Link for FakeNode {
             leader: None,
             model: None,
             kept_versions: None,
+            unopened_model: None,
         })
     }
 

@@ -494,6 +494,7 @@ pub fn site_events(cursor: Cursor, events: impl Into<Vec<SiteEvent>>) -> Input {
         leader: None,
         model: None,
         kept_versions: None,
+        unopened_model: None,
     })
 }
 

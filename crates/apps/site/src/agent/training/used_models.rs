@@ -6,12 +6,15 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 use wardround_identity::{Digest, Name};
 use wardround_model::Base;
 use wardround_protocol::{Charter, ModelUse, Risk};
+
+use super::unopened::Finding;
 
 /// One study's use of one model, and a line of the record.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -21,11 +24,16 @@ pub(crate) struct UsedModel {
     charter: Digest,
     has_noise: bool,
     accepts_sharing: bool,
+    /// Such a line takes back the same use before it, which was [in no opened sum](super::unopened).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_freed: bool,
 }
 
 #[derive(Clone)]
 pub(crate) struct UsedModels {
     kit: PathBuf,
+    /// The use that this agent has itself added and may yet take back, with the hash of that model's file.
+    last_added: Arc<Mutex<Option<(Digest, UsedModel)>>>,
 }
 
 const FILE: &str = "used-models.jsonl";
@@ -38,6 +46,7 @@ impl UsedModel {
             charter: charter.digest(),
             has_noise: charter.privacy.is_some(),
             accepts_sharing: charter.accepts(Risk::SameModel),
+            is_freed: false,
         })
     }
 
@@ -55,7 +64,7 @@ impl UsedModel {
 
 impl UsedModels {
     pub fn in_kit(kit: &Path) -> Self {
-        Self { kit: kit.into() }
+        Self { kit: kit.into(), last_added: Arc::default() }
     }
 
     /// The study that forbids this use, if any. Of two that clash, the one that was recorded first may go on.
@@ -66,7 +75,7 @@ impl UsedModels {
 
     /// Records a use before its update leaves the site. Another study's agent may be doing the same at this moment, so
     /// this then asks [`Self::earlier_study`] again.
-    pub fn claim(&self, wanted: &UsedModel) -> io::Result<Option<Name>> {
+    pub fn claim(&self, wanted: &UsedModel, file: Digest) -> io::Result<Option<Name>> {
         if self.earlier_study(wanted)?.is_none() && !self.uses_of(wanted.values)?.contains(wanted) {
             match self.append(wanted) {
                 Err(error)
@@ -77,29 +86,40 @@ impl UsedModels {
                 {
                     warn!(%error, "the kit's folder cannot be written, so only the coordinator keeps other studies off this model")
                 }
-                appended => appended?,
+                Err(error) => return Err(error),
+                Ok(()) => *self.last_added.lock().unwrap() = Some((file, wanted.clone())),
             }
         }
         self.earlier_study(wanted)
+    }
+
+    /// Returns the line that frees a model, if the finding allows one.
+    pub fn settle(&self, finding: Finding) -> Option<UsedModel> {
+        let (file, used) = self.last_added.lock().unwrap().take()?;
+        (finding == Finding::Free(file)).then_some(UsedModel { is_freed: true, ..used })
     }
 
     /// A long study leaves thousands of lines, so only those about this model are parsed. One that a power cut has torn is
     /// passed over. Its update never left.
     fn uses_of(&self, values: Digest) -> io::Result<Vec<UsedModel>> {
         let spelled = serde_json::to_string(&values)?;
-        match fs::read(self.kit.join(FILE)) {
-            Ok(bytes) => Ok(String::from_utf8_lossy(&bytes)
-                .lines()
-                .filter(|line| line.contains(&spelled))
-                .filter_map(|line| serde_json::from_str(line).ok())
-                .collect()),
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
-            Err(error) => Err(error),
+        let bytes = match fs::read(self.kit.join(FILE)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+            read => read?,
+        };
+        let mut uses = Vec::<UsedModel>::new();
+        for line in String::from_utf8_lossy(&bytes).lines().filter(|line| line.contains(&spelled)) {
+            match serde_json::from_str(line) {
+                Ok(UsedModel { is_freed: true, charter, .. }) => uses.retain(|used| used.charter != charter),
+                Ok(used) => uses.push(used),
+                Err(_) => {}
+            }
         }
+        Ok(uses)
     }
 
     /// The line goes in one write, and begins with its own line break in case the last one is torn.
-    fn append(&self, used: &UsedModel) -> io::Result<()> {
+    pub fn append(&self, used: &UsedModel) -> io::Result<()> {
         let mut file = wardround_identity::open_in_kit(&self.kit.join(FILE), File::options().append(true))?;
         let is_new = file.metadata()?.len() == 0;
         if is_new {
