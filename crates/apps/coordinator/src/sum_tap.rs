@@ -18,6 +18,8 @@ pub enum SumPlace {
     Unmasked,
     /// It is a range of checked rows, on its way to the decoder.
     Range,
+    /// It is a block of a sum with noise, while its rotation is undone.
+    Unrotated,
     /// It is a slice of the step, on its way to one of the replicas that make the version.
     Step,
 }

@@ -84,9 +84,23 @@ impl Making<'_> {
                 same.iter().filter(|it| replicas.contains(&it.node)).count() > replicas.len() / 2
             });
             if is_majority && validated.is_none_or(|it| it == made.candidate) {
+                if same.len() == 1 {
+                    self.check_again(made.candidate).await?;
+                }
                 return Ok((made.candidate, same));
             }
         }
+    }
+
+    /// A cluster's only replica has nobody to agree with, so it makes the version a second time.
+    async fn check_again(&self, first: Candidate) -> Result<(), Setback> {
+        let order = &self.opened.order;
+        if self.maker.make(Order { nonce: !order.nonce, ..order.clone() }).await? == first {
+            return Ok(());
+        }
+        let fault = "the only replica has made two different versions";
+        self.maker.parts.node.note_own_fault(order.round, fault);
+        Err(Setback::Trouble(fault.into()))
     }
 
     /// It fails only for a reason on this node.

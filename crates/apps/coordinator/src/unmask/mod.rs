@@ -15,6 +15,7 @@ mod part;
 mod parts;
 mod scratch;
 mod share_out;
+mod twice;
 
 use std::io;
 use std::ops::Range;

@@ -24,6 +24,7 @@ use wardround_threads::is_simulated;
 
 use super::base::Base;
 use super::scratch::{Blob, Scratch};
+use super::twice::Twice;
 use super::{SealedSum, Setback};
 use crate::peers::{Measured, RangeOutcome};
 use crate::pieces::place_of;
@@ -53,7 +54,7 @@ pub struct CheckedPart {
 enum Sum {
     Rows(Ranges),
     /// That of a study with differential privacy.
-    Unrotated(Unrotated<Blob>),
+    Unrotated(Twice<Unrotated<Blob>>),
 }
 
 struct Ranges(Vec<CheckedRows<Unmasked>>);
@@ -191,15 +192,19 @@ impl SealedSum {
     async fn sum(&self, rows: Ranges) -> Result<Sum, Setback> {
         let Encoder::Noised(encoding, rotation) = self.format.encoder() else { return Ok(Sum::Rows(rows)) };
         let (encoding, rotation, scratch) = (encoding.clone(), *rotation, self.node.room.scratch());
+        let tap = self.node.intake.tap.clone();
         blocking(move || {
             let trouble = OnceLock::<io::Error>::new();
-            let keep = |values: Vec<f64>| {
+            let keep = |mut values: Vec<f64>| {
+                tap.show(SumPlace::Unrotated, bytemuck::cast_slice_mut(&mut values));
                 scratch.put(Bytes::copy_from_slice(bytemuck::cast_slice(&values))).map_err(|error| {
                     _ = trouble.set(error);
                     Stopped
                 })
             };
-            let unrotated = encoding.unrotate(&rows, &rotation, &keep);
+            let unrotated = Twice::compute(encoding.layout().values() as usize, || {
+                encoding.unrotate(&rows, &rotation, &keep)
+            });
             trouble.into_inner().map_or(Ok(()), Err)?;
             Ok(Sum::Unrotated(unrotated.map_err(StepError::from)?))
         })

@@ -67,12 +67,44 @@ async fn a_sum_that_changes_before_it_is_a_batch_costs_one_round_and_is_blamed_o
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: unchecked-flips")]
 async fn a_step_that_changes_in_the_only_replica_is_not_saved() {
-    let left = Arc::new(AtomicUsize::new(1));
-    let flip = |_| Some(flipping(SumPlace::Step, &left));
-    let wrong = wrong_value(&Ward::open_here(1, PARAMETERS, "expected_training_s = 1", flip).await).await;
-    assert!(wrong.is_none(), "known issue: unchecked-flips: the last model has {wrong:?}");
+    let (ward, lost) = run_with_flips(1, SumPlace::Step, 1).await;
+    assert_eq!((lost, ward.metric(MISCOMPUTED).await), (Vec::new(), 1));
+}
+
+/// A small sum passes the place twice whenever its rotation is undone.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sum_that_changes_while_its_rotation_is_undone_is_not_saved() {
+    let terms = "expected_training_s = 2\nleast_training_s = 2\n\
+                 [privacy]\nunit = 'hospital'\nepsilon = 8\ndelta = 1e-6\nclip = 1.0";
+    for faulty_pass in [0, 3] {
+        let passes = AtomicUsize::new(0);
+        let flip: OnSum = Arc::new(move |place, bytes| {
+            if place == SumPlace::Unrotated && passes.fetch_add(1, Relaxed) == faulty_pass {
+                let (values, _) = bytes.as_chunks_mut::<8>();
+                // This makes a value above 2 larger by a factor of 2^32.
+                values.iter_mut().find(|it| f64::from_le_bytes(**it) > 2.0).unwrap()[7] ^= 2;
+            }
+        });
+        let ward = Ward::open_here(3, PARAMETERS, terms, |_| Some(flip.clone())).await;
+        let largest = last_values(&ward).await.into_iter().map(f32::abs).fold(0.0, f32::max);
+        assert!(largest < 1000.0, "the last model has {largest}");
+        assert_eq!(ward.metric(MISCOMPUTED).await, 1);
+    }
+}
+
+/// No commitment covers the metrics, which are the last words of a sum.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: unchecked-flips")]
+async fn metrics_that_change_before_they_are_in_a_batch_are_noticed() {
+    let flip: OnSum = Arc::new(|place, words| {
+        if place == SumPlace::NewBatch {
+            words[words.len() - 1] ^= 1;
+        }
+    });
+    let ward = Ward::open_here(3, PARAMETERS, "expected_training_s = 1", |_| Some(flip.clone())).await;
+    let is_noticed = !finish(&ward).await.is_empty() || ward.metric(MISCOMPUTED).await > 0;
+    assert!(is_noticed, "known issue: unchecked-flips: every round was saved with changed metrics");
 }
 
 /// Flips a bit of the first so many sums that pass this place, at any node.
@@ -101,15 +133,17 @@ fn flipping(place: SumPlace, left: &Arc<AtomicUsize>) -> OnSum {
 
 /// Runs the study, checks its last model and that no site was blamed, and returns the rounds and receipts that were lost.
 async fn finish(ward: &Ward) -> Vec<Event> {
-    assert_eq!(wrong_value(ward).await, None);
+    for value in last_values(ward).await {
+        assert!((value - 0.25 * HERE_ROUNDS as f32).abs() < 1e-5, "{value}");
+    }
     let mut events = Vec::from_iter(ward.audit().await.into_iter().map(|line| line.event));
     assert!(!events.iter().any(|event| matches!(event, Event::Convicted { .. } | Event::Suspended { .. })));
     events.retain(|event| matches!(event, Event::Aborted { .. } | Event::Voided { .. }));
     events
 }
 
-/// Runs the study, and returns a value of its last model that is not the true one.
-async fn wrong_value(ward: &Ward) -> Option<f32> {
+/// Runs the study, and returns its last model.
+async fn last_values(ward: &Ward) -> Vec<f32> {
     ward.run_study().await;
     let query = ModelQuery { version: HERE_ROUNDS, offset: 0, compact: false };
     let (mut download, mut bytes) =
@@ -118,7 +152,5 @@ async fn wrong_value(ward: &Ward) -> Option<f32> {
         bytes.extend(piece);
     }
     let model = Model::parse(bytes).unwrap();
-    let mut values =
-        model.tensors().next().unwrap().1.as_chunks().0.iter().map(|bytes| f32::from_le_bytes(*bytes));
-    values.find(|value| value.is_nan() || (value - 0.25 * HERE_ROUNDS as f32).abs() >= 1e-5)
+    model.tensors().next().unwrap().1.as_chunks().0.iter().map(|bytes| f32::from_le_bytes(*bytes)).collect()
 }
