@@ -17,9 +17,11 @@ From reading the code, two rounds of a study with `train = false` have the same 
 **The fix** (K27) keeps the retry rule for figures by the model's hash, across studies. [The ledger](../crates/core/ledger/src/figures_apart.rs) hides a figure if an earlier round on that model had one of the same name, and their sites differ in one or two. No round waits for it.
 A site whose own figures are shown does not count, and `accepted_risks = ["same_model"]` lifts the rule between studies.
 
-The record of opened sums already has each round's sites. So the ledger gains only the names of the figures that a study has shown, and the versions whose figures were all hidden. Without those, one dropout in a study with `train = false` would hide every later round too.
+The record of opened sums already has each round's sites. So the ledger gains only a note of which figures each version has shown, and how many counted sites each lacked. Without it, one dropout in a study with `train = false` would hide every later round too.
 
-**What is left.** The ledger knows a model by its file's hash, so other metadata or another order makes it another model. The nodes see both sums in any case, and three or more rounds are not compared together. `audit verify` does not check the rule.
+A first form compared only the counted sites. An independent test of the clients (Z3) had one of twelve counted sites report a loss of NaN once, and got that site's loss exactly. Nobody knows which sites were silent, so the rule now takes the fewest sites in which the two figures can differ. Two rounds with the same sites and as many silent ones count as the same.
+
+**What is left.** The ledger knows a model by its file's hash, so other metadata or another order makes it another model. If one site is silent in one round and another in the next, the difference is of those two. The nodes see both sums in any case, and three or more rounds are not compared together. `audit verify` does not check the rule.
 
 **The tests** are in [`test_subtracted_figures.py`](../python/tests/test_subtracted_figures.py), whose last is the expected failure, and in [the ledger's `figures_apart.rs`](../crates/core/ledger/tests/ledger/figures_apart.rs).
 

@@ -24,21 +24,29 @@ impl Studies {
         let Some((metrics, study)) = metrics.zip(self.get(study)) else { return };
         let counted =
             BTreeSet::from_iter(study.round().and_then(Round::unmaskable_sites).into_iter().flatten());
-        let names = Vec::from_iter(metrics.shown().cloned());
+        let mut figures =
+            Vec::from_iter(metrics.shown().filter_map(|it| Some((it.clone(), metrics.silent_sites(it)?))));
         for other in self.iter().filter(|other| must_differ(study, other)) {
-            let earlier = Vec::from_iter(other.evaluations_of(study.newest().hash).filter(|it| {
-                let is_same_step = other.digest == study.digest && it.is_of_newest_step;
-                !is_same_step
-                    && differ_in_few_sites(
-                        (&study.charter.body, &counted),
-                        (&other.charter.body, it.sites),
-                        roster,
-                    )
-            }));
-            for name in &names {
-                if earlier.iter().any(|it| other.may_have_shown(name, it.version)) {
-                    metrics.hide(name);
+            // A study that trains nothing may have thousands of rounds in a row with the same sites.
+            let mut last = None;
+            for earlier in other.evaluations_of(study.newest().hash) {
+                if other.digest == study.digest && earlier.is_of_newest_step {
+                    continue;
                 }
+                let own_sites = match last {
+                    Some((sites, known)) if sites == earlier.sites => known,
+                    _ => own_sites(
+                        (&study.charter.body, &counted),
+                        (&other.charter.body, earlier.sites),
+                        roster,
+                    ),
+                };
+                last = Some((earlier.sites, own_sites));
+                let subtracts = |(name, ours): &mut (String, u32)| {
+                    let theirs = other.silent_sites(name, earlier.version);
+                    theirs.is_some_and(|theirs| may_differ_in_few_sites(own_sites, [*ours, theirs]))
+                };
+                figures.extract_if(.., subtracts).for_each(|(name, _)| metrics.hide(&name));
             }
         }
     }
@@ -49,16 +57,25 @@ fn must_differ(study: &Study, other: &Study) -> bool {
     other.digest == study.digest || ![study, other].iter().any(|it| it.charter.body.accepts(Risk::SameModel))
 }
 
-/// A site whose own figures either round has shown hides nobody, and needs no hiding.
-fn differ_in_few_sites(
-    ours: (&Charter, &BTreeSet<Name>),
-    theirs: (&Charter, &SiteSet),
-    roster: &Roster,
-) -> bool {
-    let differing = roster.sites().filter(|&(name, site)| {
-        let (in_ours, in_theirs) = (ours.1.contains(name), theirs.1.contains(site.number));
-        let charter = if in_ours { ours.0 } else { theirs.0 };
-        in_ours != in_theirs && !charter.shown_sites.contains(name)
-    });
-    (1..Metrics::LEAST_SITES as usize).contains(&differing.count())
+/// For each of two rounds, how many of its sites the other lacks. A site whose own figures are shown hides nobody, and needs
+/// no hiding.
+fn own_sites(ours: (&Charter, &BTreeSet<Name>), theirs: (&Charter, &SiteSet), roster: &Roster) -> [u32; 2] {
+    let mut counts = [0; 2];
+    for (name, site) in roster.sites() {
+        match (ours.1.contains(name), theirs.1.contains(site.number)) {
+            (true, false) if !ours.0.shown_sites.contains(name) => counts[0] += 1,
+            (false, true) if !theirs.0.shown_sites.contains(name) => counts[1] += 1,
+            _ => {}
+        }
+    }
+    counts
+}
+
+/// Nobody knows which of a round's sites were `silent`, and are missing from its figure. If two rounds have the same sites and
+/// as many silent ones, those are taken to be the same, as when a hospital never runs some test.
+fn may_differ_in_few_sites(own_sites: [u32; 2], silent: [u32; 2]) -> bool {
+    let by_names = (own_sites[0] + own_sites[1]).saturating_sub(silent[0].saturating_add(silent[1]));
+    let by_numbers = own_sites[0].saturating_add(silent[1]).abs_diff(own_sites[1].saturating_add(silent[0]));
+    let are_same = own_sites == [0; 2] && by_numbers == 0;
+    !are_same && by_names.max(by_numbers) < Metrics::LEAST_SITES
 }

@@ -1,7 +1,5 @@
 //! The pooled figures of a study's versions: the latest, which version is the best, and for how long none has been better.
 
-use std::collections::BTreeSet;
-
 use serde::{Deserialize, Serialize};
 use wardround_identity::Name;
 use wardround_model::Metrics;
@@ -10,6 +8,7 @@ use wardround_protocol::{Best, BestRule, Charter, Panel, Patience};
 
 use crate::format_8::Since9;
 use crate::import;
+use crate::shown_figures::ShownFigures;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Scores {
@@ -19,10 +18,7 @@ pub(crate) struct Scores {
     patience: Patience,
     /// The last version that a scoring round has evaluated.
     scored: Option<u64>,
-    /// The names of the pooled figures that were shown before the latest.
-    shown_earlier: Since9<BTreeSet<String>>,
-    /// The versions whose pooled figures were all hidden.
-    hidden: Since9<BTreeSet<u64>>,
+    shown: Since9<ShownFigures>,
     /// Every figure with its version, so that the best of those that are kept can be found when a study goes back.
     figures: Since9<Vec<(u64, f64)>>,
     panel: Since9<Panel>,
@@ -45,10 +41,14 @@ impl Scores {
         self.latest.as_ref()
     }
 
-    /// Whether the audit log may have a pooled figure of this name for this version.
-    pub fn may_have_shown(&self, name: &str, version: u64) -> bool {
-        let is_latest = || self.latest.iter().flat_map(Metrics::shown).any(|shown| shown == name);
-        !self.hidden.contains(&version) && (self.shown_earlier.contains(name) || is_latest())
+    /// How many counted sites this version's pooled figure lacks, or `None` if the audit log has no such figure.
+    /// Format 8 kept only the latest figures, so those stand for all of its versions.
+    pub fn silent_sites(&self, name: &str, version: u64) -> Option<u32> {
+        if self.shown.is_empty() {
+            self.latest.as_ref()?.silent_sites(name)
+        } else {
+            self.shown.silent_sites(name, version)
+        }
     }
 
     pub fn best(&self, charter: &Charter) -> Option<Best> {
@@ -67,10 +67,6 @@ impl Scores {
 
     /// Takes the figures of a round that has trained on their version.
     pub fn note_training_round(&mut self, evaluation: Evaluation, charter: &Charter, format: Format) {
-        let provenance = evaluation.metrics.as_ref().and_then(|it| it.provenance.as_ref());
-        if provenance.is_some_and(|it| it.sites.is_empty()) && !self.has_scored(evaluation.version) {
-            self.hidden.insert(evaluation.version);
-        }
         if let (Some(figure), Some(rule)) = (self.rank(evaluation, charter, format), &charter.best) {
             self.patience.note(rule, figure);
         }
@@ -78,8 +74,9 @@ impl Scores {
 
     /// Takes the figures of a round that has only scored their version.
     pub fn note_scoring_round(&mut self, evaluation: Evaluation, charter: &Charter, format: Format) {
-        self.scored = Some(evaluation.version);
+        let version = evaluation.version;
         self.rank(evaluation, charter, format);
+        self.scored = Some(version);
     }
 
     /// A study that goes on after its end waits afresh. One false figure could otherwise end it again and again.
@@ -95,9 +92,9 @@ impl Scores {
         charter: &Charter,
         format: Format,
     ) {
-        self.remember_shown();
-        let Self { mut bests, mut figures, panel, shown_earlier, hidden, .. } = std::mem::take(self);
-        (self.shown_earlier, self.hidden) = (shown_earlier, hidden);
+        self.remember_format_8();
+        let Self { mut bests, mut figures, panel, shown, .. } = std::mem::take(self);
+        self.shown = shown;
         bests.retain(|&(it, _)| it <= version);
         let is_best_lost = bests.last().is_some_and(|&(best, _)| is_deleted(best));
         bests.retain(|&(it, _)| !is_deleted(it));
@@ -118,14 +115,18 @@ impl Scores {
         }
     }
 
-    fn remember_shown(&mut self) {
-        self.shown_earlier.extend(self.latest.iter().flat_map(Metrics::shown).cloned());
+    fn remember_format_8(&mut self) {
+        if self.shown.is_empty() {
+            self.shown.note(0, self.latest.as_ref(), false);
+        }
     }
 
     /// Returns the version's figure, if it has one.
     fn rank(&mut self, evaluation: Evaluation, charter: &Charter, format: Format) -> Option<f64> {
         let Evaluation { version, metrics, sites } = evaluation;
-        self.remember_shown();
+        self.remember_format_8();
+        let is_again = self.has_scored(version);
+        self.shown.note(version, metrics.as_ref(), is_again);
         self.latest = metrics;
         let (rule, metrics) = charter.best.as_ref().zip(self.latest.as_ref())?;
         let figure =

@@ -22,16 +22,31 @@ fn a_site_that_shows_its_own_figures_may_be_missing() {
     assert_eq!([0..12, 0..11, 0..10].map(|sites| shows_its_loss(&mut rig, sites)), [true, true, false]);
 }
 
+#[test]
+fn a_site_that_is_counted_but_has_not_reported_is_missing_from_the_figure() {
+    let mut rig = for_many_rounds(Rig::sized(12, 6));
+    let rounds = [(0..12, 1), (0..12, 0), (0..12, 1), (0..9, 0), (0..8, 0)];
+    let shown = rounds.map(|(sites, silent)| shows_its_loss_without(&mut rig, sites, silent));
+    assert_eq!(shown, [true, false, true, false, true]);
+}
+
 fn for_many_rounds(mut rig: Rig) -> Rig {
     rig.steer(Steering::Amend(Settings { rounds: 9, ..rig.ledger.study().unwrap().settings().clone() }));
     rig
 }
 
-/// Saves a version that is the same model again, as a study that trains nothing does.
 fn shows_its_loss(rig: &mut Rig, sites: Range<usize>) -> bool {
+    shows_its_loss_without(rig, sites, 0)
+}
+
+/// Saves a version that is the same model again, as a study that trains nothing does.
+fn shows_its_loss_without(rig: &mut Rig, sites: Range<usize>, silent: u32) -> bool {
     let counted_sites = sites.len() as u32;
-    let provenance =
-        Provenance { counted_sites, sites: [("loss".into(), counted_sites)].into(), ..Default::default() };
+    let provenance = Provenance {
+        counted_sites,
+        sites: [("loss".into(), counted_sites - silent)].into(),
+        ..Default::default()
+    };
     let metrics = Metrics { loss: Some(0.5), provenance: Some(provenance), ..Default::default() };
     rig.seal_with(sites);
     rig.play_until(Stage::Unmask);

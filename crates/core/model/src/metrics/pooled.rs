@@ -101,6 +101,12 @@ impl Metrics {
         self.provenance.iter().flat_map(|provenance| provenance.sites.keys())
     }
 
+    /// How many of the counted sites are missing from the pooled figure of this name, if it is shown.
+    pub fn silent_sites(&self, name: &str) -> Option<u32> {
+        let provenance = self.provenance.as_ref()?;
+        Some(provenance.counted_sites.saturating_sub(*provenance.sites.get(name)?))
+    }
+
     /// Hides the pooled figure of this name, if it is shown.
     pub fn hide(&mut self, name: &str) {
         let Some(provenance) = self.provenance.as_mut().filter(|it| it.sites.contains_key(name)) else {
@@ -118,7 +124,10 @@ impl Metrics {
                 return;
             }
         }
-        (self.sites, self.records) = (0, 0);
+        // They are those of the loss, or else of the scores.
+        if self.loss().is_none() {
+            (self.sites, self.records) = (0, 0);
+        }
     }
 
     /// The most by which the figure of this name can be off, as far as that is known.
