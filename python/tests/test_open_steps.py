@@ -6,6 +6,7 @@ from cluster import wait_for
 from known_issue import known_issue, promise
 from scripted import SMALL_STEPS
 from test_privacy import HOSPITAL, SHORT_ROUNDS
+from test_special_tensors import two_copies
 
 
 @known_issue("ordinary-poison")
@@ -26,23 +27,12 @@ def test_one_sites_false_loss_is_not_pooled(scripted):
 
 
 @known_issue("ties-unnoticed")
-def test_the_noise_between_a_weight_and_its_transpose_does_not_use_up_the_clip(scripted):
-    scripted.open('new["w"] += 1e-3 * draw((25, 40), task.version, site)\nnew["turned"] = new["w"].T')
-    shared = np.random.default_rng(0).normal(0, 0.02, (25, 40)).astype(np.float32)
-    terms = SHORT_ROUNDS | {"rounds": 2, "privacy": HOSPITAL}
-    if scripted.saves(2, {"turned": shared.T.copy(), "w": shared}, **terms):
+def test_the_noise_between_tied_weights_that_start_at_zero_does_not_use_up_the_clip(scripted):
+    first = {name: np.zeros_like(array) for name, array in two_copies(scripted).items()}
+    if scripted.saves(2, first, **SHORT_ROUNDS | {"rounds": 2, "privacy": HOSPITAL}):
         given, new = (scripted.noted(kind, 1, 0) for kind in ("given", "new"))
-        learned, undone = (np.linalg.norm(new[name] - given[name]) for name in ("w", "turned"))
+        learned, undone = (np.linalg.norm(new[name] - given[name]) for name in ("w", "embedding"))
         promise(undone <= HOSPITAL["clip"], f"an update of {learned:.2f} has {undone:.0f} more for the noise")
-
-
-@known_issue("ties-unnoticed")
-def test_a_weight_and_a_slice_of_it_do_not_drift_apart(scripted):
-    scripted.open('new["w"] += 1e-3 * draw(1000, task.version, site)\nnew["half"] = new["w"][:500]')
-    shared = np.random.default_rng(0).normal(0, 0.02, 1000).astype(np.float32)
-    if scripted.saves(6, {"half": shared[:500].copy(), "w": shared}, optimizer={"learning_rate": 3.16}):
-        first, last = (np.linalg.norm(it["half"] - it["w"][:500]) for it in map(scripted.model, (1, 6)))
-        promise(last <= 10 * first, f"their difference grew {last / first:.0f} times in five versions")
 
 
 @known_issue("false-figure-picks-the-best")

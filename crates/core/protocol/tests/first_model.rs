@@ -220,6 +220,31 @@ fn equal_tensors_need_an_answer_on_their_tie_if_the_study_would_drive_them_apart
 }
 
 #[test]
+fn a_transpose_or_a_slice_needs_an_answer_too() {
+    const SIDE: usize = 600;
+    let folder = tempfile::tempdir().unwrap();
+    let matrix = |name, rows: usize, columns: usize, place: fn(usize, usize) -> usize| {
+        let values = (0..rows * columns).map(|at| place(at / columns, at % columns) as f32 / 1e6);
+        (Tensor::new(name, [rows, columns], DType::F32), Vec::from_iter(values.flat_map(f32::to_le_bytes)))
+    };
+    for (other, is_tied) in [
+        (matrix("a", SIDE, SIDE, |row, column| column * SIDE + row), true),
+        (matrix("a", 2, SIDE, |row, column| (598 + row) * SIDE + column), true),
+        (matrix("a", SIDE, 9, |row, column| row * SIDE + 33 + column), true),
+        (matrix("a", 1, 8, |_, column| (1 << 18) - 3 + column), true),
+        (matrix("a", 9, 9, |row, column| 18 * row + 2 * column), false),
+        (matrix("a", 9, 9, |_, _| 0), false),
+    ] {
+        let model = Model::from_tensors([other, matrix("w", SIDE, SIDE, |row, column| row * SIDE + column)]);
+        fs::write(folder.path().join("parts"), model.unwrap().bytes()).unwrap();
+        let sign = |keys| first_model(folder.path(), "parts", keys);
+        let question = sign("[optimizer]\nlearning_rate = 3.0").err();
+        assert_eq!(question.map(|it| it.contains("a transpose or a slice")), is_tied.then_some(true));
+        assert!(sign("").is_ok() && sign("tied = {}\n[optimizer]\nlearning_rate = 3.0").is_ok());
+    }
+}
+
+#[test]
 fn a_numbered_counter_of_batches_needs_a_limit_before_the_study_is_signed() {
     let folder = tempfile::tempdir().unwrap();
     let layer = (0..).zip([1f32, 0.0, 0.0, 1.0]).map(|(number, value): (u32, _)| {

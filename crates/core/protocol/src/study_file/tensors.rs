@@ -48,6 +48,12 @@ pub enum BadTensors {
     )]
     PossibleTie { copy: String, source_name: String },
     #[error(
+        "`{part}` looks like a transpose or a slice of `{whole}` in the first model. If the trainer ties the two, this study's \
+         optimizer or noise would drive them apart, so leave one of them out of the model. If not, name the model's other \
+         ties as in `tied = {{ copy = \"source\" }}`, or write `tied = {{}}` if there are none"
+    )]
+    PossibleOverlap { part: String, whole: String },
+    #[error(
         "the tensors {0:?} count the batches of batch normalization. An integer tensor stays fixed unless it has a limit of \
          its own, so every site that trains would withdraw. Give each a limit, as in \
          `max_abs_update = {{ default = 1.0, {first:?} = 1e6 }}`, or freeze it",
@@ -70,11 +76,14 @@ impl StudyFile {
         let averaged = first_model.clone().only(|tensor| charter.tensors.is_averaged(tensor));
         // Each copy would get noise of its own, and a hospital's next update would spend its clip on undoing that.
         let has_clipped_noise = charter.privacy.is_some_and(|privacy| privacy.unit == Unit::Hospital);
-        if self.tied.is_none()
-            && (charter.needs_noted_ties() || has_clipped_noise)
-            && let Some([copy, source_name]) = averaged.possible_tie()?
-        {
-            return Err(BadTensors::PossibleTie { copy, source_name });
+        if self.tied.is_none() && (charter.needs_noted_ties() || has_clipped_noise) {
+            // One answer settles both questions, and only this one asks for both.
+            if let Some([part, whole]) = averaged.possible_overlap().map_err(BaseError::from)? {
+                return Err(BadTensors::PossibleOverlap { part, whole });
+            }
+            if let Some([copy, source_name]) = averaged.possible_tie()? {
+                return Err(BadTensors::PossibleTie { copy, source_name });
+            }
         }
         let fixed = averaged.numbered_counters().filter(|counter| charter.limits.of(counter) == 0.0);
         match Vec::from_iter(fixed.map(|counter| counter.name.clone())) {

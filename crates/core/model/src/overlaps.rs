@@ -1,0 +1,71 @@
+//! Finds a tensor of a first model that may be a transpose or a slice of another.
+//!
+//! The first values of a slice's first row stand side by side somewhere in its source, and so do those of a transpose's
+//! first column. So one pass over the model, in search of every tensor's *start*, finds both.
+
+use std::collections::{BTreeSet, HashMap};
+use std::io;
+
+use crate::{Base, Stored, Tensor};
+
+/// The values of a start. Even in bfloat16, so many random ones do not come twice by chance.
+const START_VALUES: usize = 8;
+/// A start with fewer distinct values is more likely a constant or a mask.
+const LEAST_DISTINCT: usize = 6;
+const FILTER_BITS: u32 = 20;
+
+impl Base {
+    /// A tensor of this view that starts with a run of another's values, and that other. Tensors of the same shape that
+    /// start alike do not count, since [`Self::possible_tie`] compares those in full.
+    pub fn possible_overlap(&self) -> io::Result<Option<[String; 2]>> {
+        let tensors =
+            Vec::from_iter(self.tensors().filter(|(it, _)| it.dtype.is_float() && it.copy_of.is_none()));
+        let (mut starts, mut filter) = (HashMap::<_, Vec<_>>::new(), vec![false; 1 << FILTER_BITS]);
+        for (tensor, range) in &tensors {
+            for stride in BTreeSet::from([1, tensor.shape.last().copied().unwrap_or(1)]) {
+                if let Some(start) = self.start_of(tensor, range.start, stride)? {
+                    filter[slot(&start)] = true;
+                    starts.entry(start).or_default().push((*tensor, stride));
+                }
+            }
+        }
+        for (source, range) in tensors {
+            let (size, mut held, mut found) = (source.dtype.size(), Vec::new(), None);
+            let is_other = |&&(it, stride): &&(&Tensor, usize)| {
+                it.name != source.name
+                    && it.elements() <= source.elements()
+                    && (stride > 1 || it.shape != source.shape)
+            };
+            self.file().visit(range, &mut |piece| {
+                held.extend_from_slice(piece);
+                let runs = held.windows(START_VALUES * size).step_by(size);
+                let mut likely = runs.filter(|run| filter[slot(run)]);
+                found = found.or_else(|| likely.find_map(|run| starts.get(run)?.iter().find(is_other)));
+                held.drain(..held.len().saturating_sub((START_VALUES - 1) * size));
+            })?;
+            if let Some((part, _)) = found {
+                return Ok(Some([part.name.clone(), source.name.clone()]));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The bytes of the first values that lie `stride` apart in the tensor at this offset, if they are varied enough.
+    fn start_of(&self, tensor: &Tensor, offset: u64, stride: usize) -> io::Result<Option<Vec<u8>>> {
+        if tensor.elements() <= (START_VALUES - 1) * stride {
+            return Ok(None);
+        }
+        let size = tensor.dtype.size();
+        let mut start = vec![0; START_VALUES * size];
+        for (index, value) in start.chunks_mut(size).enumerate() {
+            self.read_at(offset + (index * stride * size) as u64, value)?;
+        }
+        Ok((BTreeSet::from_iter(start.chunks(size)).len() >= LEAST_DISTINCT).then_some(start))
+    }
+}
+
+/// A cheap hash, which spares nearly all runs the lookup.
+fn slot(run: &[u8]) -> usize {
+    let first = u64::from_le_bytes(*run.first_chunk().expect("a run has eight values"));
+    (first.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> (u64::BITS - FILTER_BITS)) as usize
+}
