@@ -180,3 +180,34 @@ def test_the_best_version_outlives_deletion_and_a_backup_and_a_study_can_go_on_a
     assert not mishaps.status()["finished"] and best() == (6, 6)
     mishaps.write("audit.jsonl", mishaps.attempt("audit export --kit operator", check=True).stdout)
     mishaps.attempt("audit verify audit.jsonl --kit operator", check=True)
+
+
+def test_a_round_that_lacks_only_a_shown_site_can_have_the_best_version(scripted):
+    scripted.open(
+        """
+        task.evaluate(loss=[0.91234, 0.31234, 0.71234, 0.81234][task.version], records=100)
+        new["w"] += draw(1000, task.version, site) * (np.nan if (site, task.version) == (5, 1) else 1e-3)
+        """,
+        samples=[100] * 6,
+    )
+    terms = {"best": {"metric": "loss"}, "disclosure": {"shown_sites": ["s5"]}}
+    scripted.play(3, quorum=5, expected_training_s=600, **terms)
+    assert [len(line["sites"]) for line in scripted.audit("saved")[:2]] == [6, 5]
+    assert scripted.status()["best"]["version"] == 1
+
+
+def test_a_version_with_too_few_mistakes_to_show_is_the_best_and_the_patience_runs_out(scripted):
+    scripted.open("""
+        task.report(accuracy=np.arange(300) >= [150, 60, 1][min(task.version, 2)])
+        new["w"] += 1e-3 * draw(1000, task.version, site)
+    """)
+    best = {"metric": "accuracy", "mode": "max", "patience": 2}
+    assert scripted.sign(rounds=10, exact_metrics=True, metrics={"accuracy": "mean"}, best=best)
+    scripted.launch()
+    scripted.operate("study resume")
+    wait_for(lambda: scripted.status()["finished"], "the study to end")
+    status = scripted.status()
+    assert (status["best"]["version"], status["best"]["value"], status["version"]) == (2, 1 - 4.5 / 900, 5)
+    assert "to hide a small count" in scripted.attempt("status --kit operator").stdout
+    scripted.write("audit.jsonl", scripted.attempt("audit export --kit operator", check=True).stdout)
+    scripted.run("audit verify audit.jsonl --kit operator")

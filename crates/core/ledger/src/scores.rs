@@ -130,7 +130,7 @@ impl Scores {
         self.latest = metrics;
         let (rule, metrics) = charter.best.as_ref().zip(self.latest.as_ref())?;
         let figure =
-            if format.is_8() { rule.figure(metrics) } else { self.panel.figure(rule, metrics, sites) }?;
+            if format.is_8() { rule.figure(metrics) } else { self.panel.figure(charter, metrics, sites) }?;
         self.figures.push((version, figure));
         self.compare(version, figure, rule);
         Some(figure)

@@ -20,6 +20,8 @@ pub struct Pooling<'a> {
     /// The sum of those sites' weights. The audit log shows it, and it is often their number of records.
     pub weight: u64,
     pub evaluated_version: u64,
+    /// The metric by which the study picks its best version. A bound stands in for a small count in it.
+    pub ranked: Option<&'a str>,
 }
 
 impl Pooling<'_> {
@@ -78,7 +80,14 @@ impl Pooling<'_> {
         let line = disclosure::review(&tallies, self.disclosure, self.terms.exact, self.weight);
         for ((name, sites), draft) in sources.into_iter().zip(line) {
             if draft.is_hidden() {
-                provenance.hidden.insert(name.into());
+                let figure = named.get_mut(name).filter(|_| self.ranked == Some(name));
+                if let Some((figure, (bound, error))) = figure.zip(draft.bound(self.disclosure)) {
+                    *figure = Some(bound);
+                    provenance.sites.insert(name.into(), sites);
+                    provenance.errors.insert(name.into(), error);
+                } else {
+                    provenance.hidden.insert(name.into());
+                }
                 continue;
             }
             provenance.sites.insert(name.into(), sites);

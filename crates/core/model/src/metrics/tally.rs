@@ -14,6 +14,8 @@ pub(super) struct Tally {
     pub sites_with_misses: u32,
     /// The [`unusual`] records behind a mean or a feature, and the sites that have any.
     pub unusual: Part<u64>,
+    /// Whether some site has only a few records, all with one value.
+    pub has_small_constant_site: bool,
     /// It is 0 unless this is a feature.
     pub variance: f64,
     pub cells: Vec<Part<u64>>,
@@ -39,8 +41,11 @@ impl Tally {
             let value = limbs::from_units(&total, UNIT_BITS);
             let mut adding_sites = *words.split_off_first()?;
             if let Some(records) = tally.records {
-                let (flags, value, sites) = unusual::read([adding_sites, *words.split_off_first()?], sites);
-                ([adding_sites, tally.sites_with_misses], tally.unusual) = (flags, Part { value, sites });
+                let (flags, pooled) = unusual::read([adding_sites, *words.split_off_first()?], sites);
+                ([adding_sites, tally.sites_with_misses], tally.unusual) =
+                    (flags, Part { value: pooled.records, sites: pooled.sites });
+                // One value from each site is a figure of that site, and no patient's.
+                tally.has_small_constant_site = pooled.has_small_constant_site && records > sites.into();
                 if let MetricKind::Feature { .. } = kind {
                     // In whole numbers this difference is exact, however small the spread is beside the mean.
                     let spread = limbs::read(words, SQUARES_WORDS)? * records - &total * &total;
@@ -62,6 +67,7 @@ impl Tally {
         self.total = self.total.map(Part::with_consent);
         self.sites_with_misses = self.sites_with_misses.saturating_mul(Metrics::LEAST_SITES);
         self.unusual = self.unusual.with_consent();
+        self.has_small_constant_site = false;
         self.cells = self.cells.into_iter().map(Part::with_consent).collect();
         self
     }
@@ -69,7 +75,16 @@ impl Tally {
     /// A tally that says nothing but its number of records.
     pub fn of_records(kind: MetricKind, records: Option<u64>) -> Self {
         let unusual = Part { value: 0, sites: 0 };
-        Self { kind, records, total: None, sites_with_misses: 0, unusual, variance: 0.0, cells: Vec::new() }
+        Self {
+            kind,
+            records,
+            total: None,
+            sites_with_misses: 0,
+            unusual,
+            has_small_constant_site: false,
+            variance: 0.0,
+            cells: Vec::new(),
+        }
     }
 }
 

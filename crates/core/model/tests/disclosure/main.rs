@@ -124,6 +124,38 @@ fn a_few_records_or_those_of_two_sites_are_hidden_however_they_are_coded() {
 }
 
 #[test]
+fn the_only_records_of_a_small_site_are_hidden_among_equal_ones() {
+    let feature = MetricKind::Feature { range: [0.0, 1.0], bins: 0 };
+    for (round, kind) in [(CENSUS, &MetricKind::Mean), (CENSUS, &feature), (TRAINING, &MetricKind::Mean)] {
+        let is_shown = |large: &[f64], small: &[f64]| {
+            let values = [large, large, large, small].map(<[f64]>::to_vec);
+            shown(round, with_modes(column(kind.clone(), &values), &values)).is_some()
+        };
+        assert!(!is_shown(&[21.0; 400], &[63.5]) && !is_shown(&[21.0; 400], &[63.5; 3]), "{kind}");
+        assert!(
+            is_shown(&[21.0, 30.0].repeat(200), &[63.5]) && is_shown(&[21.0; 400], &[21.0; 50]),
+            "{kind}"
+        );
+        assert_eq!(is_shown(&[21.0; 400], &[21.0]), *kind == feature);
+    }
+}
+
+#[test]
+fn a_small_count_in_the_ranked_metric_gives_the_same_bound_whatever_it_is() {
+    let ranked = Round { ranked: Some("0"), ..CENSUS };
+    for (rare, usual) in [(0.0, 1.0), (1.0, 0.0), (0.0, 100.0)] {
+        let pool = |cases| ranked.pool(&[column(MetricKind::Mean, &flag(cases, rare, usual))]);
+        let [none, three, five] = [[0; 5], [1, 1, 1, 0, 0], [1; 5]].map(pool);
+        let off = |it: &Metrics| (it.named["0"].as_ref().unwrap().value().unwrap() - usual).abs();
+        assert_eq!(none, three);
+        assert!(off(&none) < off(&five) && off(&none) <= none.error("0").unwrap() + 1e-12);
+        assert!(none.has_every_site("0") && five.error("0").is_none());
+    }
+    let line = ranked.pool(&[sum(&[1.0, 0.0, 0.0]), sum(&[1.0; 3])]);
+    assert_eq!(Vec::from_iter(line.named.into_values()), [Some(Figure::Sum { value: 4.5 }), None]);
+}
+
+#[test]
 fn a_mean_that_comes_without_its_values_is_hidden_if_it_may_tell_of_a_few_records() {
     for round in [CENSUS, TRAINING] {
         for (rare, usual) in [(0.0, 100.0), (100.0, 0.0), (1.0, 2.0), (2.0, 1.0), (4.0, 3.0)] {
@@ -262,8 +294,14 @@ fn forged_words_give_finite_figures_and_no_small_cell() {
         named: (0..10).map(|it| it.to_string()).zip(kinds.into_iter().cycle()).collect(),
         exact: true,
     };
-    let pooling =
-        Pooling { terms, disclosure: Default::default(), counted_sites: 3, weight: 3, evaluated_version: 0 };
+    let pooling = Pooling {
+        terms,
+        disclosure: Default::default(),
+        counted_sites: 3,
+        weight: 3,
+        evaluated_version: 0,
+        ranked: None,
+    };
     let (mut rng, mut shown) = (SmallRng::seed_from_u64(1), 0);
     for _ in 0..1000 {
         let word = |_| *[0, 0, 0, 3, 3, 3, 3, 3, 3, 1 << 30, u32::MAX].choose(&mut rng).unwrap();

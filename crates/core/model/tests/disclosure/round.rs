@@ -12,9 +12,10 @@ pub struct Round {
     pub least_cell: u32,
     pub exact: bool,
     pub weight: u64,
+    pub ranked: Option<&'static str>,
 }
 
-pub const CENSUS: Round = Round { least_cell: 5, exact: true, weight: 0 };
+pub const CENSUS: Round = Round { least_cell: 5, exact: true, weight: 0, ranked: None };
 
 impl Round {
     /// The metrics are named by their indices.
@@ -45,9 +46,16 @@ impl Round {
                 .for_each(|(sum, word)| *sum = sum.wrapping_add(word));
         }
         let (disclosure, counted_sites) = (Disclosure { least_cell: self.least_cell }, sites.len() as u32);
-        Pooling { terms, disclosure, counted_sites, weight: self.weight, evaluated_version: 0 }
-            .read(&sum)
-            .unwrap()
+        Pooling {
+            terms,
+            disclosure,
+            counted_sites,
+            weight: self.weight,
+            evaluated_version: 0,
+            ranked: self.ranked,
+        }
+        .read(&sum)
+        .unwrap()
     }
 }
 

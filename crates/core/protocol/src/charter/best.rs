@@ -109,14 +109,18 @@ impl Panel {
     pub const MOST_PASSED_OVER: u32 = 3;
 
     /// The [figure](BestRule::figure) of a round that has counted these sites, unless they are only a part of the last one's.
-    pub fn figure(&mut self, rule: &BestRule, metrics: &Metrics, sites: &[Name]) -> Option<f64> {
+    pub fn figure(&mut self, charter: &Charter, metrics: &Metrics, sites: &[Name]) -> Option<f64> {
+        let rule = charter.best.as_ref()?;
         let figure = rule.figure(metrics)?;
-        let is_a_part = sites.len() < self.sites.len() && sites.iter().all(|site| self.sites.contains(site));
+        // A site whose own figures are shown is in no pooled one.
+        let sites =
+            BTreeSet::from_iter(sites.iter().filter(|it| !charter.shown_sites.contains(*it)).cloned());
+        let is_a_part = sites.len() < self.sites.len() && sites.is_subset(&self.sites);
         if rule.site.is_none() && is_a_part && self.passed_over < Self::MOST_PASSED_OVER {
             self.passed_over += 1;
             return None;
         }
-        *self = Self { sites: sites.iter().cloned().collect(), passed_over: 0 };
+        *self = Self { sites, passed_over: 0 };
         Some(figure)
     }
 }

@@ -105,7 +105,12 @@ impl Charter {
     ) -> Option<Metrics> {
         let slot = |index: usize| {
             let sites = weights.iter().filter(|(site, _)| self.metric_slot(site).index == index);
+            let rule = self
+                .best
+                .as_ref()
+                .filter(|rule| rule.site.as_ref().map_or(0, |it| self.metric_slot(it).index) == index);
             let pooling = Pooling {
+                ranked: rule.map(|rule| rule.metric.as_str()),
                 terms: &self.metrics,
                 disclosure: self.disclosure,
                 counted_sites: sites.clone().count() as u32,

@@ -286,7 +286,7 @@ impl Study {
     /// The figure by which the round that has counted these sites is compared with others, if it has one.
     fn figure(&mut self, metrics: Option<Metrics>, sites: &[Name], format: Format) -> Option<f64> {
         let (rule, metrics) = self.charter.best.as_ref().zip(metrics)?;
-        if format.is_8() { rule.figure(&metrics) } else { self.panel.figure(rule, &metrics, sites) }
+        if format.is_8() { rule.figure(&metrics) } else { self.panel.figure(&self.charter, &metrics, sites) }
     }
 
     fn may_delete(&self, from: u64, before: u64, format: Format) -> bool {

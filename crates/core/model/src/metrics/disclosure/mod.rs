@@ -84,13 +84,38 @@ impl<'a> Draft<'a> {
         let few_records = tally.records.filter(|&records| rule.is_few(records));
         small.extend(few_records.map(|records| records as f64));
         let table = Table::new(tally, rule);
-        Self { tally, table, hides_total: !small.is_empty(), hides_all: few_records.is_some(), small }
+        let hides_total = !small.is_empty() || (rule.least_cell > 1 && may_show_a_small_site(tally));
+        Self { tally, table, hides_total, hides_all: few_records.is_some(), small }
     }
 
     /// Whether nothing of it is left to show.
     pub fn is_hidden(&self) -> bool {
         let lacks_total = self.hides_total || matches!(self.tally.kind, MetricKind::Histogram { .. });
         self.hides_all || (lacks_total && self.table.cells().all(|cell| cell.is_none()))
+    }
+
+    /// A stand-in for a sum or a rate that is hidden for a count below the least cell, and the most by which it is off.
+    /// It puts that count half a record below the least cell, and so says only that the count is small.
+    pub fn bound(&self, rule: Disclosure) -> Option<(Figure, f64)> {
+        let (total, most) =
+            (self.tally.total.filter(|_| !self.hides_all)?.value, f64::from(rule.least_cell) - 0.5);
+        let is_few = |count: f64| count > -0.5 && rule.is_few(count.round() as u64);
+        let has_few_hits = is_whole(total) && is_few(total);
+        match (&self.tally.kind, self.tally.records) {
+            (MetricKind::Sum, _) => has_few_hits.then_some((Figure::Sum { value: most }, most)),
+            (MetricKind::Mean, Some(records)) => {
+                let share = most / records as f64;
+                let has_few_misses =
+                    |scale: &f64| is_whole(total / scale) && is_few(records as f64 - total / scale);
+                let (value, error) = match [1.0, 100.0].into_iter().find(has_few_misses) {
+                    None if has_few_hits => (share, share),
+                    Some(scale) if !has_few_hits => (scale * (1.0 - share), scale * share),
+                    _ => return None,
+                };
+                Some((Figure::Mean { value, records }, error))
+            }
+            _ => None,
+        }
     }
 
     pub fn figure(&self) -> Option<Figure> {
@@ -113,6 +138,13 @@ impl<'a> Draft<'a> {
             },
         })
     }
+}
+
+/// Whether each site has only one value, so that the few records of a small one may be all that differ from the rest.
+fn may_show_a_small_site(tally: &Tally) -> bool {
+    let mean = tally.total.zip(tally.records).map_or(0.0, |(total, records)| total.value / records as f64);
+    let may_vary = tally.kind == MetricKind::Mean || tally.variance.sqrt() > 1e-12 * mean.abs().max(1e-12);
+    tally.has_small_constant_site && tally.unusual.sites == 0 && may_vary
 }
 
 /// The two counts behind a rate, if this mean is a whole number of its records, as a fraction or in percent.
