@@ -16,4 +16,4 @@
 
 **The tests.** In the `ledger` suite: `the_version_that_reached_the_target_is_kept_when_the_study_goes_on`, `a_version_that_the_rule_names_is_kept_under_the_number_that_a_restore_gives_it`, `a_restored_cluster_deletes_only_what_its_backup_lacks_until_it_is_given_the_rule_again` and `going_past_the_target_leaves_a_pause_that_was_ordered_for_a_later_version`.
 
-**The cost.** A restore has one more step, and disks fill until it is taken. A study that was resumed at its target under release 0.4.0 has forgotten that version, so its rule must name it.
+**The cost.** A restore has one more step, and disks fill until it is taken. [A later fix](bug-upgrade-forgets-a-target.md) covers a study that was resumed at its target under release 0.4.0.

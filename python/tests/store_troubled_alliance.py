@@ -18,6 +18,7 @@ import sys
 import tarfile
 import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
@@ -153,9 +154,13 @@ def run(alliance: Alliance) -> None:
     (folder / "stored.json").write_text(json.dumps(facts))
 
 
-if __name__ == "__main__":
+def store(story: Callable[[Alliance], None], path: str) -> None:
     with tempfile.TemporaryDirectory(dir="/tmp") as folder:
         with Alliance(Path(folder)) as alliance:
-            run(alliance)
-        with tarfile.open(sys.argv[1], "w:xz") as stored:
+            story(alliance)
+        with tarfile.open(path, "w:xz") as stored:
             stored.add(folder, ".", filter=without_logs_or_owners)
+
+
+if __name__ == "__main__":
+    store(run, sys.argv[1])

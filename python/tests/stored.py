@@ -18,6 +18,8 @@ ALLIANCES["0.3.0-in-format-6"] = SAMPLES / "clusters/0.3.0-in-format-6.tar.xz"
 OLD = ["0.2.0", "0.3.0", "0.3.0-in-format-6"]
 # What store_troubled_alliance.py made.
 TROUBLED = "0.4.0-troubled"
+# What store_resumed_alliance.py made.
+RESUMED = "0.4.0-resumed"
 DAY_S = 24 * 3600
 
 

@@ -10,9 +10,9 @@ import wardround
 from alliance import NODES, SITES
 from cluster import TIMEOUT_S
 from store_troubled_alliance import SIX_SITES, begin, go_back
-from stored import TROUBLED, Stored
+from stored import RESUMED, TROUBLED, Stored
 
-pytestmark = pytest.mark.parametrize("stored", [TROUBLED], indirect=True)
+troubled = pytest.mark.parametrize("stored", [TROUBLED], indirect=True)
 
 
 def upgrade(stored: Stored, nodes=NODES) -> None:
@@ -33,6 +33,7 @@ def verify(stored: Stored) -> None:
     releases.check_audit_logs(stored, stored.folder / "export.jsonl")
 
 
+@troubled
 @pytest.mark.parametrize("first_nodes", [(1, 2), (3, 2)])
 def test_the_log_is_kept_and_the_open_study_finishes_whichever_nodes_start_first(stored, first_nodes):
     before = (stored.folder / "data-2/audit/audit.jsonl").read_text()
@@ -47,6 +48,7 @@ def test_the_log_is_kept_and_the_open_study_finishes_whichever_nodes_start_first
     verify(stored)
 
 
+@troubled
 def test_an_undone_renewal_and_a_lost_amendment_can_be_repeated(stored):
     upgrade(stored)
     stored.operate("roster add renewal.admission")
@@ -61,6 +63,7 @@ def test_an_undone_renewal_and_a_lost_amendment_can_be_repeated(stored):
     verify(stored)
 
 
+@troubled
 def test_a_study_that_dropped_three_sites_goes_on_with_one_set(stored):
     upgrade(stored)
     stored.operate("study resume --study sums")
@@ -72,6 +75,7 @@ def test_a_study_that_dropped_three_sites_goes_on_with_one_set(stored):
     verify(stored)
 
 
+@troubled
 def test_newest_versions_that_nobody_has_stop_no_other_work_and_can_be_replaced(stored):
     upgrade(stored)
     begin(stored, "later")
@@ -81,3 +85,10 @@ def test_newest_versions_that_nobody_has_stop_no_other_work_and_can_be_replaced(
     stored.attempt("cluster backup after --kit operator --timeout 10s")
     assert stored.run("cluster restore after --kit node-1 --data restored --skip-damaged-versions")
     verify(stored)
+
+
+@pytest.mark.parametrize("stored", [RESUMED], indirect=True)
+def test_a_rule_keeps_the_version_that_reached_the_target_before_the_upgrade(stored):
+    upgrade(stored)
+    finish(stored, "running")
+    assert [it["version"] for it in stored.operate("model list") if not it["deleted"]] == [0, 3, 4]

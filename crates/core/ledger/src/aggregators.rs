@@ -47,7 +47,7 @@ impl Entry {
             | Command::FinishMove { .. }
             | Command::Archive { .. }
             | Command::RequireValidation
-            | Command::Upgrade
+            | Command::Upgrade { .. }
             | Command::Compared { .. }
             | Command::Recall { .. } => false,
         };

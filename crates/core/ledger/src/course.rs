@@ -50,6 +50,11 @@ impl Course {
         self.at_target.extend(self.target_reached_by);
     }
 
+    /// This version reached a target under format 8.
+    pub fn remember_target(&mut self, version: u64) {
+        self.at_target.insert(version);
+    }
+
     pub fn settings(&self) -> &Settings {
         &self.settings
     }

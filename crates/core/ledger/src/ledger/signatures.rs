@@ -68,7 +68,7 @@ impl Ledger {
             Command::Site { .. }
             | Command::Join { .. }
             | Command::RequireValidation
-            | Command::Upgrade
+            | Command::Upgrade { .. }
             | Command::Compared { .. }
             | Command::Batch(_)
             | Command::FalseProof { .. }

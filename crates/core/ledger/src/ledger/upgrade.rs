@@ -1,5 +1,6 @@
 //! The step from format 8 to format 9, which is one entry of the log.
 
+use wardround_identity::Digest;
 use wardround_protocol::AllianceEvent;
 use wardround_protocol::release::Format;
 
@@ -8,7 +9,12 @@ use crate::{Authority, Ledger, Outcome, Study};
 
 impl Ledger {
     /// Open rounds go on under the new rules.
-    pub(super) fn upgrade(&mut self, authority: &Authority, audit: &mut Audit) -> Outcome {
+    pub(super) fn upgrade(
+        &mut self,
+        at_target: Vec<(Digest, u64)>,
+        authority: &Authority,
+        audit: &mut Audit,
+    ) -> Outcome {
         if !self.format.is_some_and(Format::is_8) {
             return Outcome::NoOp;
         }
@@ -17,6 +23,9 @@ impl Ledger {
         (self.format, audit.format) = (Some(Format::NEWEST), Format::NEWEST);
         audit.record(AllianceEvent::Upgraded { format: Format::NEWEST.0 });
         self.begin_format_9(authority, audit);
+        for (study, version) in at_target {
+            self.in_study(study, authority, audit, |study, _| study.remember_target(version));
+        }
         Outcome::Done
     }
 

@@ -48,6 +48,10 @@ impl Study {
         self.opened_sums.note_keys(&self.charter.body, shared.roster);
     }
 
+    pub(crate) fn remember_target(&mut self, version: u64) {
+        self.course.remember_target(version);
+    }
+
     /// A backup begins, and the versions that it will fetch must not be deleted meanwhile.
     pub(crate) fn begin_backup(&mut self, id: u64, audit: &Audit) {
         self.versions.begin_backup(id, &self.needs(), audit);

@@ -1,7 +1,7 @@
 //! The best version, patience, and the round that scores the last version.
 
 use wardround_fixtures::CurrentStudy;
-use wardround_ledger::{Command, Decision, Outcome, Rejection, Study};
+use wardround_ledger::{Decision, Outcome, Rejection, Study};
 use wardround_model::{Metrics, Provenance};
 use wardround_protocol::{
     AbortReason, BestRule, Charter, Event, Mode, Operation, RetryWait, Settings, Stage, Steering, Target,
@@ -95,7 +95,7 @@ fn no_version_is_the_best_if_format_8_has_not_kept_the_figures_that_would_tell()
     let mut rig = under_rule(Rig::signed_in_format_8, None, 100);
     retain(&mut rig, |it| it.every = Some(4));
     [2.0, 0.3, 0.4, 0.4, 0.4, 0.2].into_iter().for_each(|it| save(&mut rig, Some(loss(it))));
-    rig.apply(Command::Upgrade);
+    rig.upgrade();
     restore(&mut rig, 4);
     assert_eq!(study(&rig).best(), None);
 }
@@ -122,7 +122,7 @@ fn an_amendment_renews_the_patience_before_and_during_the_scoring_round() {
             rig.play_until(Stage::Keys);
         }
         amend(&mut rig, |settings| settings.rounds = 99);
-        rig.apply(Command::Upgrade);
+        rig.upgrade();
         if has_begun {
             score(&mut rig, 1.0);
         }

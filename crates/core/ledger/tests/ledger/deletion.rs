@@ -131,7 +131,7 @@ fn no_waiver_gives_a_deleted_study_a_version() {
         let waiver = RetryWaiver { after_backup: Some(rig.now), ..rig.waiver(&[]).body };
         assert_eq!(rig.steer(Steering::AllowRetry(root().sign(waiver))), Outcome::Done);
         assert_eq!(rig.version() > 0, is_format_8);
-        rig.apply(Command::Upgrade);
+        rig.upgrade();
         assert_eq!(kept(&rig), [0; 0]);
     }
 }
@@ -143,7 +143,7 @@ fn the_upgrade_frees_what_the_last_backup_of_format_8_has_held() {
     retain(&mut rig, |_| {});
     begin_backup(&mut rig);
     save(&mut rig, 4);
-    rig.apply(Command::Upgrade);
+    rig.upgrade();
     assert_eq!(kept(&rig), [0, 1, 3, 4]);
     rig.now = rig.now + BACKUP_LEASE;
     rig.apply(Command::Checkpoint);

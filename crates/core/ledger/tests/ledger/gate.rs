@@ -180,7 +180,7 @@ fn a_round_that_the_last_release_began_with_another_bound_is_not_opened() {
     let repeat = rig.send_mask_keys(0..5).repeat_after(wardround_secagg::Pass::Reports);
     rig.order(repeat);
     deal(&mut rig, &[60; 5]);
-    rig.apply(Command::Upgrade);
+    rig.upgrade();
     rig.seal_with(0..5);
     assert_eq!(rig.conclude(), Decision::Abort(AbortReason::RetryRule));
     assert!(saves(&mut rig, &[60; 5], 0..5));
@@ -193,7 +193,7 @@ fn undoing_a_restore_keeps_the_bound_on_outliers() {
         set_rounds(&mut rig, 99);
         let bound = clip_the_outlier(&mut rig).bound;
         restore(&mut rig, 1);
-        rig.apply(Command::Upgrade);
+        rig.upgrade();
         restore(&mut rig, 2);
         assert_eq!(clipping_of_next_round(&mut rig).bound, bound);
     }
@@ -245,7 +245,7 @@ fn an_upgrade_lets_a_lost_sum_be_retried_as_before() {
     for (retry, is_safe) in [(0..7, true), (0..4, true), (0..6, false)] {
         let mut rig = Rig::signed_in_format_8(7, 4, |_| {});
         open_and_abort(&mut rig, 0..7);
-        rig.apply(Command::Upgrade);
+        rig.upgrade();
         assert_eq!(saves(&mut rig, &[10; 7], retry), is_safe);
     }
 }
@@ -258,7 +258,7 @@ fn a_step_that_an_older_release_saved_is_repeated_only_with_a_waiver_for_its_sit
         let mut rig = Rig::signed_in_format_8(12, 4, |_| {});
         set_rounds(&mut rig, 99);
         assert!(saves(&mut rig, &[60; 12], 0..7));
-        rig.apply(Command::Upgrade);
+        rig.upgrade();
         go_back_with_the_same_sites(&mut rig, 0);
         rig
     };

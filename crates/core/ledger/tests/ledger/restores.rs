@@ -124,7 +124,7 @@ fn a_restored_clusters_list_of_nodes_has_a_higher_revision_than_the_lost_ones_ha
         assert_eq!(rig.operate(Operation::RevokeNode(9)), Outcome::Done);
         let lost = rig.ledger.cluster_config().revision;
         restore(&mut rig, &backup);
-        rig.apply(Command::Upgrade);
+        rig.upgrade();
         assert!(rig.ledger.cluster_config().revision > lost);
     }
 }

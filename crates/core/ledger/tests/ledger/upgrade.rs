@@ -26,7 +26,7 @@ fn replicas_agree_after_the_upgrade_wherever_they_began_to_replay() {
         let mut restarted = Ledger::from_snapshot(&replay(before).to_snapshot()).unwrap();
         after.iter().for_each(|entry| _ = restarted.apply(&authority(), entry.clone()));
 
-        let upgrade = Entry::new(entries.last().unwrap().at, Command::Upgrade);
+        let upgrade = Entry::new(entries.last().unwrap().at, Command::Upgrade { at_target: Vec::new() });
         let [first, second] = [replay(&entries), restarted].map(|mut ledger| {
             assert_eq!(ledger.apply(&authority(), upgrade.clone()).outcome, Outcome::Done, "{name}");
             ledger.to_snapshot()
@@ -41,9 +41,9 @@ fn a_round_goes_on_across_the_upgrade_at_any_stage() {
     for stage in [Stage::Keys, Stage::Deal, Stage::Upload, Stage::Confirm, Stage::Reports, Stage::Unmask] {
         let mut rig = Rig::signed_in_format_8(INVITED, QUORUM, |_| {});
         rig.play_until(stage);
-        assert_eq!(rig.apply(Command::Upgrade), Outcome::Done);
+        assert_eq!(rig.upgrade(), Outcome::Done);
         assert_eq!(*rig.last_event(), Event::Alliance(AllianceEvent::Upgraded { format: 9 }));
-        assert_eq!(rig.apply(Command::Upgrade), Outcome::NoOp);
+        assert_eq!(rig.upgrade(), Outcome::NoOp);
         rig.play_until(Stage::Ended);
         assert_eq!((rig.round(), rig.version()), (1, 1), "{stage:?}");
     }
