@@ -31,6 +31,7 @@ class Stored(Alliance):
         with tarfile.open(ALLIANCES.get(name, SAMPLES / f"clusters/{name}.tar.xz")) as archive:
             archive.extraction_filter = lambda member, _: member
             archive.extractall(folder)
+        (folder / "archive").mkdir(exist_ok=True)
         facts = json.loads((folder / "stored.json").read_text())
         self.name, self.folder, self.processes = name, folder, {}
         # Two days on, the certificates have always just expired, and the memberships never have.

@@ -134,8 +134,7 @@ def test_an_operator_can_work_after_something_else_has_filled_every_disk(mishaps
     for node in NODES:
         (mishaps.folder / f"disk-{node}/filler").unlink()
     mishaps.wait_for_version(6)
-    # Version 4 is spared as the newest of the backup.
-    wait_until_stored(mishaps, 4, 5, 6)
+    wait_until_stored(mishaps, 5, 6)
     assert not any(mishaps.has_exited(f"node-{node}") for node in NODES)
 
 

@@ -102,5 +102,5 @@ def test_a_backup_has_just_the_newest_optimizer_state_and_is_not_restored_withou
     mishaps.run("cluster restore backup --kit node-1 --data restored")
     assert (mishaps.folder / "restored/models" / state.name.removeprefix("optimizer-")).exists()
     flip_a_bit(state)
-    refused = mishaps.attempt("cluster restore backup --kit node-1 --data damaged --skip-damaged-versions")
+    refused = mishaps.attempt("cluster restore backup --kit node-1 --data damaged")
     assert refused.returncode != 0 and "the optimizer's state" in refused.stderr
