@@ -7,7 +7,7 @@ import pytest
 
 import releases
 import wardround
-from alliance import NODES, SITES
+from alliance import NODES, SITES, command
 from cluster import TIMEOUT_S
 from store_troubled_alliance import SIX_SITES, begin, go_back
 from stored import RESUMED, TROUBLED, Stored
@@ -15,9 +15,9 @@ from stored import RESUMED, TROUBLED, Stored
 troubled = pytest.mark.parametrize("stored", [TROUBLED], indirect=True)
 
 
-def upgrade(stored: Stored, nodes=NODES) -> None:
+def upgrade(stored: Stored, nodes=NODES, options: str = "") -> None:
     for node in nodes:
-        stored.start_node(node)
+        stored.start(f"node-{node}", command(f"node --kit node-{node} --data data-{node} {options}"))
     stored.operate("cluster wait" if nodes == NODES else "status --study running")
 
 
@@ -37,7 +37,8 @@ def verify(stored: Stored) -> None:
 @pytest.mark.parametrize("first_nodes", [(1, 2), (3, 2)])
 def test_the_log_is_kept_and_the_open_study_finishes_whichever_nodes_start_first(stored, first_nodes):
     before = (stored.folder / "data-2/audit/audit.jsonl").read_text()
-    upgrade(stored, first_nodes)
+    # A stored cluster is like one that has lost power, so two replicas need this option to start alone.
+    upgrade(stored, first_nodes, "--trust-disk")
     upgrade(stored, set(NODES) - set(first_nodes))
     stored.operate("cluster wait")
     finish(stored, "running")
