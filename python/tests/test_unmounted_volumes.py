@@ -1,5 +1,9 @@
 """Replicas start on empty folders, and their kits show that the other disks lack something."""
 
+import shutil
+import signal
+import time
+
 import pytest
 
 from alliance import NODES, SITES
@@ -129,3 +133,20 @@ def test_old_disks_that_an_operator_accepts_begin_a_history_of_their_own(mishaps
     mishaps.start_nodes()
     mishaps.operate("cluster wait")
     assert mishaps.status()["term"] // 1_000_000 > given_up // 1_000_000
+
+
+def test_renewed_kits_guard_the_log_before_it_has_another_line(mishaps):
+    mishaps.begin(rounds=2)
+    mishaps.advance(2)
+    # The nodes compact their logs meanwhile, and so replay no entry that wrote a line.
+    time.sleep(10)
+    for node in NODES:
+        mishaps.end(f"node-{node}", by=signal.SIGTERM)
+        shutil.rmtree(mishaps.folder / f"node-{node}")
+        mishaps.run(f"alliance issue node {node} --root root --out node-{node}")
+        mishaps.start_node(node)
+        mishaps.operate("cluster wait")
+    mishaps.lose(*NODES)
+    mishaps.start_nodes()
+    waiting = wait_for(lambda: who_waits(mishaps) or mishaps.ask_afresh(1, "status"), "an outcome")
+    assert "has served a cluster whose data is not in these folders" in waiting.get("advice", "")

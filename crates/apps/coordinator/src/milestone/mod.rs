@@ -153,6 +153,13 @@ impl Milestones {
         }
     }
 
+    /// Whether the kit recorded nothing of a cluster that had already run when this node started, as after a renewal.
+    /// Such a kit notes the entry with which its node joins, since the next audit line may be months away.
+    pub fn is_kit_new_to(&self, cluster: &str) -> bool {
+        let has_a_place = |it: &Milestone| it.cluster == cluster && it.place() > Place::default();
+        !self.found.as_ref().is_some_and(has_a_place) && !self.state.lock().at_start.follows_a_restore
+    }
+
     /// The value of [`HEADER`] in this node's responses.
     pub fn header(&self) -> Option<HeaderValue> {
         serde_json::to_string(&self.state.lock().at_start).ok()?.parse().ok()

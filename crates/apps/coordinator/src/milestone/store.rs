@@ -27,6 +27,9 @@ pub(crate) struct Milestone {
     /// The term and the index that the node had reached before the latest forced start. Release 0.4.0 left them out.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     before_forced_start: Option<(u64, u64)>,
+    /// Release 0.4.0 wrote the machine's boot here. Nothing uses it any more.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    machine_boot: Option<String>,
 }
 
 /// What a node's kit shows when the node starts.
@@ -105,7 +108,14 @@ impl Milestone {
         };
         let before = known.filter(|it| it.cluster == cluster).map(reached_before).max().unwrap_or_default();
         let before_forced_start = (place.history() > 0).then_some((before.term, before.index));
-        Self { cluster, index: place.index, replicas, term: place.term, before_forced_start }
+        Self {
+            cluster,
+            index: place.index,
+            replicas,
+            term: place.term,
+            before_forced_start,
+            machine_boot: None,
+        }
     }
 
     pub fn place(&self) -> Place {
