@@ -432,6 +432,14 @@ fn a_key_of_the_study_below_settings_is_refused_unless_the_study_is_signed_alrea
         "readers = 'stroke-team'",
         "sites = ['a', 'b']",
         "privacy = { unit = 'patient', epsilon = 3, delta = 1e-6, clip = 1.0 }",
+        "privacy = { unit = 'patients', epsilon = 3, delta = 1e-6, clip = 1.0 }",
+        "privacy = { epsilon = 3 }",
+        "readers = ['Stroke Team']",
+        "sites = 'a, b'",
+        "local = '*bn*'",
+        "quorum = '10'",
+        "least_cell = 11.0",
+        "disclosure = { least_cells = 11 }",
         "quorum = 10",
         "colluders = 3",
         "frozen = ['base.*']",
@@ -456,4 +464,5 @@ fn a_trainers_setting_may_have_the_name_of_a_key_that_it_cannot_be_meant_as() {
     let settings = "model = 'resnet'\nname = 'x'\noptimizer = 'adam'\nprecision = 16\nsites = 4\nrounds = 100\n\
                     metrics = ['f1']\ntarget = 'death'\ntrain = 'a.csv'\nsgd = { clip_norm = 1.0 }";
     define(&format!("{SMALLEST}[settings]\n{settings}"), 0.0).unwrap();
+    define(&format!("{SMALLEST}[settings.optimizer]\nname = 'sgd'\nlearning_rate = 0.1"), 0.0).unwrap();
 }

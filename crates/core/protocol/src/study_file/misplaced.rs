@@ -7,8 +7,10 @@ use wardround_plan::PRECISIONS;
 
 use super::{StudyFile, StudyFileError};
 
-/// Every file has these already, and trainers have their own use for the words.
-const HARMLESS: [&str; 3] = ["name", "model", "settings"];
+/// Trainers have their own use for these words. Every file has the first three already, and the rest guard no hospital.
+const HARMLESS: [&str; 7] = ["name", "model", "settings", "optimizer", "target", "best", "metrics"];
+/// The keys that take a list of names or patterns.
+const LISTS: [&str; 6] = ["readers", "sites", "trainable", "frozen", "local", "blur"];
 /// Without these a study is open to all, or has no noise. They are refused in the tables inside `[settings]` too.
 const OPEN_BY_DEFAULT: [&str; 3] = ["readers", "sites", "privacy"];
 const REQUIRED_KEYS: &str =
@@ -20,23 +22,46 @@ impl StudyFile {
         let inner = inner_entries(&self.settings)
             .into_iter()
             .filter(|(key, _)| OPEN_BY_DEFAULT.contains(&key.as_str()));
-        match own.chain(inner).find(|(key, value)| self.would_be_changed_by(key, value)) {
+        match own.chain(inner).find(|(key, value)| self.is_meant_for_the_study(key, value)) {
             Some((key, _)) => Err(StudyFileError::MisplacedKey(key.clone())),
             None => Ok(()),
         }
     }
 
-    /// Whether the study has such a key, at its top or in `[disclosure]`, which takes this value and now has another.
-    fn would_be_changed_by(&self, key: &str, value: &Value) -> bool {
-        let value = match (key, value) {
-            ("readers", Value::String(_)) => Value::Array(vec![value.clone()]),
-            _ => value.clone(),
+    /// A slip in the value would be refused in the key's right place, so it must not hide that the key is misplaced.
+    fn is_meant_for_the_study(&self, key: &str, value: &Value) -> bool {
+        let is_missing_safeguard = match (key, value) {
+            ("privacy", Value::Boolean(false)) => false,
+            ("privacy", _) => self.privacy.is_none(),
+            ("disclosure", Value::Table(_)) => self.disclosure == Default::default(),
+            ("readers", Value::String(_) | Value::Array(_)) => self.readers.is_none(),
+            ("sites", Value::String(_) | Value::Array(_)) => self.sites.is_none(),
+            _ => false,
         };
+        is_missing_safeguard
+            || self.would_be_changed_by(key, value.clone())
+            || without_slip(key, value).is_some_and(|meant| self.would_be_changed_by(key, meant))
+    }
+
+    /// Whether the study has such a key, at its top or in `[disclosure]`, which takes this value and now has another.
+    fn would_be_changed_by(&self, key: &str, value: Value) -> bool {
         let in_disclosure = Value::Table(Table::from_iter([(key.into(), value.clone())]));
         let (at_top, in_disclosure) = (read_with(key, value), read_with("disclosure", in_disclosure));
         let now = json!(self);
         at_top.is_some_and(|file| json!(file)[key] != now[key])
             || in_disclosure.is_some_and(|file| json!(file.disclosure)[key] != now["disclosure"][key])
+    }
+}
+
+/// The value that may have been meant, if a list lacks its brackets, or a value has needless quotes or a decimal point.
+fn without_slip(key: &str, value: &Value) -> Option<Value> {
+    match value {
+        Value::String(_) if LISTS.contains(&key) => Some(Value::Array(vec![value.clone()])),
+        Value::String(text) => {
+            format!("value = {}", text.to_lowercase()).parse::<Table>().ok()?.remove("value")
+        }
+        Value::Float(number) if number.fract() == 0.0 => Some(Value::Integer(*number as i64)),
+        _ => None,
     }
 }
 
