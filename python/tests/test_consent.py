@@ -82,6 +82,26 @@ def test_a_series_that_is_signed_again_leaves_no_run_of_the_old_one_approved(all
     assert approved(alliance) == ["sweep-1", "sweep-2"]
 
 
+@pytest.mark.parametrize("others", [["sepsis-2025", "sepsis-2026"], ["sepsis-19"], ["sepsis-3"]])
+def test_approving_a_series_ends_no_old_approval_of_a_study_whose_name_ends_in_a_number(alliance, others):
+    alliance.admit("a")
+    for other in others:
+        approve(alliance, other, as_release_0_4=True)
+    for _ in range(2):
+        approve(alliance, "sepsis", runs=2)
+    assert alliance.run("approve --withdraw sepsis --kit a")["withdrawn"] == ["sepsis-1", "sepsis-2"]
+    assert approved(alliance) == others
+
+
+def test_a_limit_that_does_not_fit_on_the_disk_leaves_the_budget_as_it_was(alliance):
+    alliance.admit("a")
+    before = alliance.run("budget --kit a --epsilon 8")
+    room = (alliance.folder / "a/budget-records.jsonl").stat().st_size + 80
+    under = ["sh", "-c", f'trap "" XFSZ; exec prlimit --fsize={room} "$@"', "sh"]
+    assert "cannot use the privacy budget" in alliance.attempt("budget --kit a --epsilon 1", under=under).stderr
+    assert alliance.run("budget --kit a") == before
+
+
 def test_showing_a_series_names_the_runs_that_are_still_approved(alliance):
     alliance.admit("a")
     approve(alliance, "sweep", runs=2)

@@ -61,6 +61,9 @@ pub enum NoApproval {
     Kit(#[from] KitError),
 }
 
+/// The most runs of a series. A hospital must be able to read the list of first models before it approves.
+pub const MAX_RUNS: u32 = 100;
+
 const FILE_PREFIX: &str = "approved-";
 const SERIES: &str = "series ";
 const NO_SERIES: &str = "no series";
@@ -80,6 +83,13 @@ impl Approvals {
     /// Approves these runs, and withdraws from any other run of a series with this name. It returns those.
     pub fn add_series(&self, series: &Name, runs: &[(Name, Digest)]) -> Result<Vec<Name>, KitError> {
         let mut others = self.runs_of(series)?;
+        // By itself, an old approval such as `covid-19` is no sign that a series of this name was ever approved.
+        if let [only] = &others[..]
+            && let Ok(Some(Approval { series: InSeries::Unrecorded, charter, .. })) = self.get(only)
+        {
+            self.add(only, charter)?;
+            others.clear();
+        }
         others.retain(|other| runs.iter().all(|(run, _)| run != other));
         for other in &others {
             self.folder().remove(&file_name(other))?;
@@ -118,7 +128,7 @@ impl Approvals {
             let Some((_, number)) = as_run(study).filter(|(stem, _)| *stem == series.as_str()) else {
                 continue;
             };
-            match self.get(study).ok().flatten().map(|approval| approval.series) {
+            match self.series_of(study) {
                 Some(InSeries::Yes(recorded)) if recorded == *series => runs.push((number, study)),
                 Some(InSeries::Yes(_) | InSeries::No) => {}
                 Some(InSeries::Unrecorded) | None => unrecorded.push((number, study)),
@@ -167,6 +177,11 @@ impl Approvals {
         Ok(studies)
     }
 
+    /// `None` if the approval cannot be read.
+    fn series_of(&self, study: &Name) -> Option<InSeries> {
+        self.get(study).ok().flatten().map(|approval| approval.series)
+    }
+
     fn folder(&self) -> Folder<'_> {
         Folder::at(&self.kit)
     }
@@ -191,7 +206,7 @@ fn file_name(study: &Name) -> String {
 /// The series and the number, if this is a name that a run could have.
 fn as_run(study: &Name) -> Option<(&str, u32)> {
     let (series, number) = study.as_str().rsplit_once('-')?;
-    Some((series, number.parse().ok().filter(|_| !number.starts_with('0'))?))
+    Some((series, number.parse().ok().filter(|&run| run <= MAX_RUNS && !number.starts_with('0'))?))
 }
 
 fn parse(text: &str) -> Result<(Digest, InSeries), String> {

@@ -66,8 +66,8 @@ pub fn open_in_kit(path: &Path, options: &fs::OpenOptions) -> io::Result<fs::Fil
     Ok(file)
 }
 
-/// A service must still be able to read its kit after root has run a command on it.
-fn give_to_owner_of(folder: &Path, file: &fs::File) -> io::Result<()> {
+/// A service must still be able to use its kit or its backups after root has run a command on them. `file` must be new.
+pub fn give_to_owner_of(folder: &Path, file: &fs::File) -> io::Result<()> {
     let owner = fs::metadata(folder)?;
     if file.metadata()?.uid() == 0 && owner.uid() != 0 {
         // Where even root may not do this, as in some containers, the file stays root's.

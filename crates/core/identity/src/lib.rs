@@ -22,14 +22,14 @@ mod round_trip;
 mod signing;
 mod time;
 
-pub use approval::{Approval, Approvals, NoApproval};
+pub use approval::{Approval, Approvals, MAX_RUNS, NoApproval};
 pub use caller::Caller;
 pub use certificate::{BadCertificate, Certificate};
 pub use clock::Clock;
 pub use cluster::{ClusterKey, NodeAddress};
 pub use digest::Digest;
 pub use enrolment::{Admission, EnrolmentRequest, RequestFile};
-pub use files::{KitError, open_in_kit};
+pub use files::{KitError, give_to_owner_of, open_in_kit};
 pub use fixed_bytes::BadHex;
 pub use kit::Kit;
 pub use membership::{FIRST_EPOCH, Membership, RENEWAL_NOTICE, Role};

@@ -4,10 +4,8 @@
 //! root signs the charter of run 1, and anyone can derive the other runs' charters from it.
 
 use serde::{Deserialize, Serialize};
+pub use wardround_identity::MAX_RUNS;
 use wardround_identity::{Digest, Name};
-
-/// A hospital must be able to read the list of first models before it approves.
-pub const MAX_RUNS: u32 = 100;
 
 /// The part of a charter that makes it one of a series.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

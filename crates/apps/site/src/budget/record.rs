@@ -96,7 +96,11 @@ impl Record {
         let line = Line { hash: hash(self.contents.last_hash, at, &entry), at, entry };
         let text =
             serde_json::to_string(&line).expect("an entry holds only strings and finite numbers") + "\n";
-        self.write(text.as_bytes()).map_err(disk_error(&self.path))?;
+        if let Err(error) = self.write(text.as_bytes()) {
+            // A full disk can take part of the line, and part of a limit would count as damage.
+            _ = self.file.set_len(self.contents.bytes).and_then(|()| self.file.sync_all());
+            return Err(disk_error(&self.path)(error));
+        }
         self.contents.push(line, text.len());
         Ok(())
     }
