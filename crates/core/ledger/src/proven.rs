@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Membership, Name, Signed};
+use wardround_identity::{Membership, Name, PublicKey, Signed};
 use wardround_planted::{Bug, is_planted};
 use wardround_proofs::verify_batch;
 use wardround_protocol::{Conviction, Obligation, Refusal, Trailer, Upload, UploadProof};
@@ -76,6 +76,10 @@ impl ProvenUpload {
 
     pub fn trailer(&self) -> &Signed<UploadProof> {
         &self.trailer
+    }
+
+    pub(crate) fn is_signed_by(&self, key: &PublicKey) -> bool {
+        self.upload.verify(key).is_ok() && self.trailer.verify(key).is_ok()
     }
 
     pub fn site(&self) -> &Name {

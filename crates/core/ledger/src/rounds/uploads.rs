@@ -77,8 +77,17 @@ impl Rounds {
 
     pub fn take_batch(&mut self, batch: Batch, shared: &mut Shared) -> Outcome {
         let (roster, now) = (&*shared.roster, shared.audit.at);
+        // In format 8, the replicas took the word of the batch's maker for the signatures.
+        let checks_signatures = !shared.audit.format.is_8() && !is_planted(Bug::UploadSignatureNotChecked);
+        let is_forged = |proven: &ProvenUpload| {
+            checks_signatures
+                && !roster
+                    .get(proven.site())
+                    .is_some_and(|site| proven.is_signed_by(&site.membership.body.key))
+        };
         let judge =
             |proven: &ProvenUpload| match self.admit_again(batch.study, &proven.upload().body, roster, now) {
+                Ok(Admission::Welcome) if is_forged(proven) => Verdict::Refused(Refusal::BadSignature),
                 Ok(Admission::Welcome) => Verdict::Again,
                 Ok(Admission::Accepted { seq }) => Verdict::Accepted { seq },
                 Err(_) if is_planted(Bug::BatchNotJudgedAgain) => Verdict::Again,

@@ -1,8 +1,7 @@
-//! The slow checks of a site's keys, deal, confirmation and releases, which the receiving node makes for all replicas.
+//! The slow checks of a site's keys, deal, confirmation and releases.
 //!
-//! Entries are applied one at a time, under the ledger's lock. With thousands of sites, checking signatures there took
-//! most of that time, on every replica. Replicas are trusted not to lie to each other. The leader repeats an
-//! aggregator's checks, and sites check these signatures for themselves.
+//! Every replica makes them as it applies the message. In format 8 the replicas took the proposing node's word for them,
+//! and its entries must apply as they did.
 
 use wardround_identity::{PublicKey, Signed, Statement};
 use wardround_protocol::{Refusal, SiteMessage};
@@ -12,14 +11,11 @@ use crate::ShareCheck;
 /// What the proposing node found out about a site's message.
 pub(crate) struct Checks {
     pub shares: ShareCheck,
-    /// Whether the message's [`verified_key`] is the site's present key.
+    /// Whether the entry is of format 8, and its [`verified_key`] is the site's present key.
     pub is_verified: bool,
 }
 
 /// The sender's identity key, if the message is of one of those kinds, and all the signatures and proofs in it hold.
-///
-/// The replicas skip those checks if that is still the site's key when they apply the message. Otherwise they make
-/// them, so every refusal is still their own.
 pub fn verified_key(message: &SiteMessage, key: PublicKey) -> Option<PublicKey> {
     let holds = match message {
         SiteMessage::Keys(keys) => keys.verify(&key).is_ok_and(|keys| keys.share_key.is_valid()),

@@ -28,7 +28,8 @@ impl Study {
         {
             return Ok(Outcome::NotKept);
         }
-        let checks = Checks { shares, is_verified: verified_key == Some(site.body.key) };
+        let is_verified = shared.audit.format.is_8() && verified_key == Some(site.body.key);
+        let checks = Checks { shares, is_verified };
         match self.rounds.open_mut().filter(|round| round.number() == message.round()) {
             Some(round) => round.hear(&site, message, checks, shared.roster, shared.audit),
             None => Ok(Outcome::NoOp),
