@@ -18,6 +18,13 @@ If it is started again while the other two founders go back to the time of three
 But it may come back on an old folder, with a kit that has none: it is read-only, or was put back too, or the node died between storing the growth and applying it.
 Then the three go on from their old log, which is the two worlds above. The other three replicas stop serving, so saved versions are withdrawn.
 
+### Asking the sites does not close it
+
+A later review (K112) proposed that starting nodes ask the sites for their checkpoints before they serve. We worked it through, and did not build it. Nodes cannot call a site, so they would wait for its polls.
+In the second world, the sites that saw the later versions may be offline, or may poll only the new nodes, whose addresses they have learned. The copies then hear just the sites that saw nothing new, or none.
+In the first world the same sites can be offline, and between two studies all are. A cluster that waited for them would serve no reader after a power cut, and one that waited for a time would go on in both worlds.
+A site that does reach the copies notices by itself that their log lacks its receipts, and stops with the evidence.
+
 The remedy is to destroy a removed node's kit and data, or else to [rotate the cluster key](../docs/operations.md#rotate-the-cluster-key), after which parties that have met the new key refuse the old nodes.
 
 ## The test

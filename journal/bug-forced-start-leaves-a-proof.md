@@ -14,6 +14,15 @@ We keep them, since this case takes a forced start, an old disk and the loss of 
 
 [The id that a forced start now gives its history](bug-mending-across-a-forced-start.md) does not help. Only A and B's newer disk ever had it, and both are gone.
 
+**Farewells that expire.** A later review (K111) asked whether a time limit on the farewell would do. We worked it through, and did not build it.
+
+- A limit alone closes nothing, since the whole sequence can happen within it. The forced start would also have to wait until every farewell that it cannot reach has expired.
+- The limit must outlast a reboot, or the farewell is useless. So each `--trust-disk` would prolong an outage by many minutes, and a longer repair with one replica gone would need that option, which can itself lose a version.
+- C must measure the time, and a suspended virtual machine cannot. The safety of the log rests on no clock today.
+- The witness has the same flaw, and no peer holds it, so it would need a limit of its own.
+
+[The milestone in B's kit](bug-milestones-miss-cases.md) already stops the sequence if only B's data folder is put back. What remains needs the kit to go back too, or to be read-only.
+
 **What an operator can do.** After `--trust-disk`, replace the silent replicas, or reboot their machines before they reach the network again. A reboot erases their farewells and their own witnesses. `status` and [the runbook](../docs/runbook.md#when-restarted-replicas-wait-for-an-operator) now say so.
 
 **The test.** `an_old_disk_does_not_vote_beside_a_replica_that_missed_a_forced_start` in [the replica's `open_bugs.rs`](../crates/io/replica/tests/cluster/open_bugs.rs).

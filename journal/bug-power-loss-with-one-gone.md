@@ -11,4 +11,7 @@ A replica that [comes back on an empty disk](bug-empty-folder-beside-old-disk.md
 
 The argument rests on two choices. We do not require hardware that counts outside the disk, such as a TPM. And we do not vote a silent replica out by itself, since one that was only cut off could then not stand in for a second loss.
 
+A later review (K107) named two ways around the argument, and we built neither. A signed setting that disks never go back is `--trust-disk` given once for all time. It would lose a version in the first history, so it cannot be the default.
+A counter in hardware would have to advance with every entry that a replica confirms, since a disk can be copied at any moment. It also goes back with a virtual machine's snapshot.
+
 **The test.** `two_replicas_of_three_elect_a_leader_after_one_of_them_has_lost_power` in [the replica's `open_bugs.rs`](../crates/io/replica/tests/cluster/open_bugs.rs).
