@@ -5,9 +5,11 @@ import os
 import shutil
 from collections.abc import Iterator
 
+import pytest
+
 from alliance import NODES, command
 from cluster import TIMEOUT_S, wait_for
-from mishaps import Mishaps, damage_contents, flip_a_bit
+from mishaps import UNPRIVILEGED, Mishaps, damage_contents, flip_a_bit
 
 
 @contextlib.contextmanager
@@ -128,3 +130,21 @@ def test_no_backup_is_written_into_a_nodes_data_folder(mishaps):
     refused = mishaps.attempt("cluster backup data-1 --kit operator --timeout 300s")
     assert refused.returncode != 0 and "data folder" in refused.stderr
     assert not (mishaps.folder / "data-1/ledger").exists()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it needs root")
+def test_a_backup_by_root_leaves_the_folder_to_its_owner(mishaps):
+    mishaps.begin(optimizer={"name": "FedAdam"})
+    mishaps.advance(1)
+    (folder := mishaps.folder / "backup").mkdir()
+    os.chown(folder, nobody := 65534, nobody)
+    mishaps.operate("cluster backup backup")
+    assert [path.name for path in folder.rglob("*") if path.stat().st_uid != nobody] == []
+
+
+def test_a_backup_needs_no_right_to_write_the_lock_files_of_an_earlier_one(mishaps):
+    mishaps.begin()
+    mishaps.operate("cluster backup backup")
+    for lock in (mishaps.folder / "backup").glob(".*"):
+        lock.chmod(0o444)
+    mishaps.attempt("cluster backup backup --kit operator --timeout 300s", check=True, under=UNPRIVILEGED)

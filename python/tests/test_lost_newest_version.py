@@ -1,12 +1,15 @@
 """When no node has what a study needs for its next round, `status` names it, and its advice works."""
 
 import json
+import re
 import shutil
 
 import numpy as np
+import pytest
 
 import study
 import wardround
+from agent import ROOT
 from alliance import NODES, STUDY
 from cluster import wait_for
 from mishaps import Mishaps, damage_contents, within
@@ -94,3 +97,41 @@ def test_one_studys_lost_model_keeps_no_restarted_node_from_serving_another_stud
     mishaps.start_nodes()
     mishaps.operate("model get --study other --out got")
     assert within(15, lambda: file in mishaps.attempt("status --study test --kit operator").stdout)
+
+
+def lose_a_file_of_version_3(mishaps: Mishaps, lost: str) -> None:
+    mishaps.begin(optimizer={"name": "FedAdam"})
+    mishaps.advance(3)
+    mishaps.operate("cluster backup earlier")
+    (state,) = mishaps.folder.glob("earlier/optimizer-*")
+    file = mishaps.versions()[3] if lost == "model" else state.name.removeprefix("optimizer-")
+    copies = [mishaps.folder / f"data-{node}/models/{file}" for node in NODES]
+    wait_for(lambda: all(copy.exists() for copy in copies), "every node to have the file")
+    mishaps.end(*(f"node-{node}" for node in NODES))
+    for copy in copies:
+        copy.unlink()
+    mishaps.start_nodes()
+    mishaps.versions()
+
+
+@pytest.mark.parametrize("lost", ["model", "state"])
+def test_one_studys_lost_file_keeps_no_other_study_out_of_the_backups(mishaps, lost):
+    lose_a_file_of_version_3(mishaps, lost)
+    mishaps.start_study(parameters=7, name="other")
+    complaint = mishaps.attempt("cluster backup backup --kit operator --timeout 15s").stderr
+    assert "can be restored only with --skip-damaged-versions" in complaint
+    mishaps.lose(*NODES)
+    mishaps.run("cluster restore backup --kit node-1 --data data-1 --skip-damaged-versions")
+    mishaps.start_nodes()
+    mishaps.operate("model get --study other --out got")
+    mishaps.operate("model get --study test --version 2 --out earlier-version")
+
+
+@pytest.mark.parametrize("lost", ["model", "state"])
+def test_the_runbook_takes_a_study_back_whose_newest_version_is_lost(mishaps, lost):
+    lose_a_file_of_version_3(mishaps, lost)
+    section = (ROOT / "docs/runbook.md").read_text().partition("### The newest version is lost")[2]
+    for line in re.findall(r"^ +wardround (.+)$", section.partition("\n#")[0], re.MULTILINE):
+        line = line.replace("--from-version 2", "--from-version 3") if lost == "state" else line
+        mishaps.run(line.replace("--kit operator", "--kit operator --timeout 100s"))
+    mishaps.advance(1)

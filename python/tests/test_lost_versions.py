@@ -97,7 +97,7 @@ def test_a_backup_is_restored_although_an_old_version_has_rotted_in_it(mishaps):
     line = "cluster restore backup --kit node-1 --skip-damaged-versions"
     assert "version 1 of test" in mishaps.attempt(f"{line} --data data-1", check=True).stderr
     flip_a_bit(newest)
-    refused = mishaps.attempt(f"{line} --data without-the-newest")
+    refused = mishaps.attempt("cluster restore backup --kit node-1 --data without-the-newest")
     assert refused.returncode != 0 and "the study's newest" in refused.stderr
 
     mishaps.start_nodes()

@@ -114,6 +114,10 @@ impl NewFile {
         Ok(Self { draft: naming(path, draft)?, path: path.into(), target })
     }
 
+    pub fn as_file(&self) -> &fs::File {
+        self.draft.as_file()
+    }
+
     pub fn append(&mut self, bytes: &[u8]) -> Result<()> {
         naming(&self.path, self.draft.as_file().write_all(bytes))
     }

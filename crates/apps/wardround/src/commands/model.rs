@@ -69,7 +69,15 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
 
 /// Writes a version to a file, which takes its name once it matches the hash. `progress` is told how many bytes have come.
 pub async fn download(client: &Client, version: Version, out: &Path, progress: impl Fn(u64)) -> Result<()> {
-    let mut file = NewFile::create(out)?;
+    download_into(client, version, NewFile::create(out)?, progress).await
+}
+
+pub async fn download_into(
+    client: &Client,
+    version: Version,
+    mut file: NewFile,
+    progress: impl Fn(u64),
+) -> Result<()> {
     let write = |offset: u64, piece: &[u8]| {
         if offset == 0 {
             file.clear()?;

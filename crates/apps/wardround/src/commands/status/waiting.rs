@@ -85,7 +85,8 @@ fn advice_on_lost_files(lost: &[NewestFile], asked: &BTreeSet<u64>) -> String {
         "The cluster waits for an operator: {} is damaged or missing on every node that answers ({}).\n\
          Start any other node that may have it, and the study goes on by itself.\n\
          Or put that file from a backup or from `model get` into one replica's folder `models`, under that name, and restart the replica.\n\
-         If no copy is left, restore the last backup. See \"The newest version is lost\" in docs/runbook.md.",
+         If no copy is left, take that study back to an earlier version with `study restore`. Restoring a backup would also \
+         give up what the other studies have saved since. See \"The newest version is lost\" in docs/runbook.md.",
         Vec::from_iter(lost.iter().map(ToString::to_string)).join(" and "),
         names(asked)
     )

@@ -6,15 +6,17 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, BufRead, BufReader, ErrorKind};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use rustix::fs::OFlags;
 use tempfile::{Builder, NamedTempFile};
 use tokio::time::{Instant, sleep};
 use wardround_coordinator::backup::{AUDIT, LEDGER, MODELS, OPTIMIZER_STATE, Snapshot};
-use wardround_identity::Digest;
-use wardround_program::files::{self, NewFile};
+use wardround_identity::{Digest, give_to_owner_of};
+use wardround_program::files::NewFile;
 
 /// Every run holds a shared lock on this file.
 const RUNNING: &str = ".running";
@@ -54,8 +56,8 @@ impl Folder {
             path.display()
         );
         let open = || {
-            wardround_disk::create_folder(&path.join(MODELS))?;
-            let running = lock_file(&path.join(RUNNING))?;
+            create_models_folder(path)?;
+            let running = lock_file(path, RUNNING)?;
             if running.try_lock().is_ok() {
                 remove_unfinished_files(path)?;
             }
@@ -74,8 +76,19 @@ impl Folder {
         self.path.join(format!("{OPTIMIZER_STATE}{hash}"))
     }
 
+    /// What root writes goes to the folder's owner, whose own backups and restores must go on working.
+    pub fn new_file(&self, path: &Path) -> Result<NewFile> {
+        let file = NewFile::create(path)?;
+        // A link could lead anywhere, and only what is inside the folder is its owner's.
+        if !path.is_symlink() && !self.path.join(MODELS).is_symlink() {
+            give_to_owner_of(&self.path, file.as_file())?;
+        }
+        Ok(file)
+    }
+
     pub fn new_audit(&self) -> io::Result<NamedTempFile> {
-        Builder::new().prefix(NewFile::UNFINISHED).tempfile_in(&self.path)
+        let file = Builder::new().prefix(NewFile::UNFINISHED).tempfile_in(&self.path)?;
+        give_to_owner_of(&self.path, file.as_file()).map(|()| file)
     }
 
     /// Fails if the folder holds another history than the draft's.
@@ -106,7 +119,9 @@ impl Folder {
         // The ledger comes last, since it makes the folder a backup. An earlier, killed run may have left names unsynced.
         File::open(self.path.join(MODELS))?.sync_all()?;
         File::open(&self.path)?.sync_all()?;
-        files::write(&self.path.join(LEDGER), &snapshot.to_bytes())?;
+        let mut ledger = self.new_file(&self.path.join(LEDGER))?;
+        ledger.append(&snapshot.to_bytes())?;
+        ledger.finish()?;
         self.remove_other_optimizer_states(&snapshot)?;
         Ok(snapshot)
     }
@@ -134,7 +149,7 @@ impl Folder {
     }
 
     async fn turn_to_replace(&self) -> Result<File> {
-        let (file, deadline) = (lock_file(&self.path.join(REPLACING))?, Instant::now() + LONGEST_WAIT);
+        let (file, deadline) = (lock_file(&self.path, REPLACING)?, Instant::now() + LONGEST_WAIT);
         loop {
             match file.try_lock() {
                 Ok(()) => return Ok(file),
@@ -158,8 +173,25 @@ impl Folder {
     }
 }
 
-fn lock_file(path: &Path) -> io::Result<File> {
-    File::options().read(true).write(true).create(true).truncate(false).open(path)
+fn create_models_folder(folder: &Path) -> io::Result<()> {
+    let models = folder.join(MODELS);
+    let is_new = !models.try_exists()?;
+    wardround_disk::create_folder(&models)?;
+    if is_new {
+        let flags = (OFlags::DIRECTORY | OFlags::NOFOLLOW).bits() as i32;
+        give_to_owner_of(folder, &File::options().read(true).custom_flags(flags).open(models)?)?;
+    }
+    Ok(())
+}
+
+fn lock_file(folder: &Path, name: &str) -> io::Result<File> {
+    let path = folder.join(name);
+    match File::create_new(&path) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+        created => return created.and_then(|file| give_to_owner_of(folder, &file).map(|()| file)),
+    }
+    // Only NFS needs a file to be writable for a lock, so another user's serves elsewhere.
+    File::options().read(true).write(true).open(&path).or_else(|_| File::open(&path))
 }
 
 fn read_ledger(folder: &Path) -> io::Result<Option<Vec<u8>>> {
