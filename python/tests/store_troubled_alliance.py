@@ -137,7 +137,7 @@ def run(alliance: Alliance) -> None:
     alliance.operate("study resume --study patience")
     wait_until(alliance, "patience", scoring=True, accepted=2)
     path = folder / "patience.toml"
-    path.write_text(path.read_text().replace("training_s = 0", "training_s = 1"))
+    path.write_text(path.read_text().replace('"training_s" = 0', '"training_s" = 1'))
     alliance.operate("study amend patience.toml")
     hold.unlink()
     wait_until(alliance, "patience", finished=True)

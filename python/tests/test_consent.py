@@ -98,7 +98,8 @@ def test_a_limit_that_does_not_fit_on_the_disk_leaves_the_budget_as_it_was(allia
     before = alliance.run("budget --kit a --epsilon 8")
     room = (alliance.folder / "a/budget-records.jsonl").stat().st_size + 80
     under = ["sh", "-c", f'trap "" XFSZ; exec prlimit --fsize={room} "$@"', "sh"]
-    assert "cannot use the privacy budget" in alliance.attempt("budget --kit a --epsilon 1", under=under).stderr
+    refused = alliance.attempt("budget --kit a --epsilon 1", under=under)
+    assert "cannot use the privacy budget" in refused.stderr
     assert alliance.run("budget --kit a") == before
 
 

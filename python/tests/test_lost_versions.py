@@ -91,11 +91,13 @@ def test_a_backup_is_restored_although_an_old_version_has_rotted_in_it(mishaps):
     mishaps.operate("cluster backup backup")
     mishaps.lose(*NODES)
     old, newest = (mishaps.folder / f"backup/models/{versions[number]}" for number in (1, 2))
+    sound = old.read_bytes()
     flip_a_bit(old)
     refused = mishaps.attempt("cluster restore backup --kit node-1 --data unasked")
     assert refused.returncode != 0 and "version 1 of test" in refused.stderr
     line = "cluster restore backup --kit node-1 --skip-damaged-versions"
     assert "version 1 of test" in mishaps.attempt(f"{line} --data data-1", check=True).stderr
+    old.write_bytes(sound)
     flip_a_bit(newest)
     refused = mishaps.attempt("cluster restore backup --kit node-1 --data without-the-newest")
     assert refused.returncode != 0 and "the study's newest" in refused.stderr

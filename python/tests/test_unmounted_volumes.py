@@ -8,7 +8,7 @@ import pytest
 
 from alliance import NODES, SITES
 from cluster import wait_for
-from mishaps import hashes
+from mishaps import hashes, lose_memory
 from test_disks import who_waits
 
 NAMES = [f"node-{node}" for node in NODES]
@@ -146,6 +146,9 @@ def test_renewed_kits_guard_the_log_before_it_has_another_line(mishaps):
         mishaps.run(f"alliance issue node {node} --root root --out node-{node}")
         mishaps.start_node(node)
         mishaps.operate("cluster wait")
+    mishaps.end(*NAMES)
+    for node in NODES:
+        lose_memory(mishaps.folder / f"data-{node}")
     mishaps.lose(*NODES)
     mishaps.start_nodes()
     waiting = wait_for(lambda: who_waits(mishaps) or mishaps.ask_afresh(1, "status"), "an outcome")

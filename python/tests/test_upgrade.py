@@ -9,7 +9,7 @@ import releases
 import wardround
 from alliance import NODES, SITES, command
 from cluster import TIMEOUT_S
-from store_troubled_alliance import SIX_SITES, begin, go_back
+from store_troubled_alliance import SIX_SITES, advance, begin, go_back
 from stored import RESUMED, TROUBLED, Stored
 
 troubled = pytest.mark.parametrize("stored", [TROUBLED], indirect=True)
@@ -57,7 +57,7 @@ def test_an_undone_renewal_and_a_lost_amendment_can_be_repeated(stored):
     assert standings["renewed"] != "expired"
 
     path = stored.folder / "patience.toml"
-    path.write_text(path.read_text().replace("training_s = 1", "training_s = 2"))
+    path.write_text(path.read_text().replace('"training_s" = 1', '"training_s" = 2'))
     stored.operate("study amend patience.toml")
     finish(stored, "patience")
     assert stored.operate("status --study patience")["version"] > 2
@@ -80,6 +80,7 @@ def test_a_study_that_dropped_three_sites_goes_on_with_one_set(stored):
 def test_newest_versions_that_nobody_has_stop_no_other_work_and_can_be_replaced(stored):
     upgrade(stored)
     begin(stored, "later")
+    advance(stored, "later", 1)
     go_back(stored, "skipped", 3)
     hashes = [version["hash"] for version in stored.operate("model list --study skipped")]
     assert stored.operate("model get --study skipped --out last.safetensors")["hash"] == hashes[3]
