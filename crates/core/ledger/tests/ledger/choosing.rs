@@ -146,7 +146,8 @@ fn going_back_starts_a_study_again_that_its_patience_has_ended() {
 fn a_round_that_lacks_a_site_neither_chooses_the_best_version_nor_uses_up_the_patience() {
     let save_with = |rig: &mut Rig, sites, figure| {
         rig.seal_with(0..sites);
-        save(rig, Some(loss(figure)));
+        open_sum(rig);
+        rig.order(Decision::Save(edited(rig.numbered_version(), |it| it.metrics = Some(loss(figure)))));
     };
     let mut rig = with_patience(100);
     for (sites, figure) in [(5, 5.0), (4, 1.0), (5, 4.0), (5, 3.0), (4, 0.9), (4, 0.8), (4, 0.7)] {

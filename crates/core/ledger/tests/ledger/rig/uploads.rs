@@ -93,12 +93,13 @@ impl Rig {
         sum
     }
 
-    /// An upload as it would come in another replica's batch, which the ledger takes on trust. No sum of it can be checked.
+    /// An upload as it would come in another replica's batch, whose proof the ledger takes on trust. No sum of it can be checked.
     pub fn vouched_for(&self, upload: Signed<Upload>) -> ProvenUpload {
         let Upload { study, round, site, context, hash: words } = upload.body.clone();
         let weight = self.ledger.round().and_then(|round| round.weight_of(&site));
         let statement = weight.map(|it| self.format().statement(it).digest().into()).unwrap_or_default();
         let (ring_index, pledge, commitments, proof) = (RingIndex(0), None, words, words);
+        let signer = (0..).find(|&index| name(index) == site).unwrap();
         let body = UploadProof {
             study,
             round,
@@ -111,7 +112,7 @@ impl Rig {
             commitments,
             proof,
         };
-        codec::decode(&codec::encode(&(&upload, Signed { body, signature: upload.signature }))).unwrap()
+        codec::decode(&codec::encode(&(&upload, key(signer).sign(body)))).unwrap()
     }
 
     fn masks(&self, site: usize) -> Masks {
