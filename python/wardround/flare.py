@@ -10,11 +10,13 @@ from __future__ import annotations
 
 import argparse
 import logging
-import mmap
+import operator
 import os
+import pickle
 import runpy
+import subprocess
 import sys
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 import nvflare.client.api
@@ -54,16 +56,12 @@ def run(
         raise FileNotFoundError(f"there is no script {script}")
     sys.path.insert(0, os.path.dirname(os.path.abspath(script)))
     sys.argv = [script, *arguments]
-
-    def play(tasks: Iterator[Task]) -> bool:
-        return _run_script(script, _ClientAPI(tasks, launch_once, samples, site_name, params))
-
     if launch_once or not has_agent():
         tasks = connect(samples=samples)
-        while play(tasks):
+        while _run_script(script, _ClientAPI(tasks, launch_once, samples, site_name, params)):
             pass
     else:
-        while _in_new_process(lambda: play(connect(samples=samples))):
+        while _play_in_new_process(samples, site_name, params):
             pass
 
 
@@ -82,16 +80,30 @@ def _run_script(script: str, api: _ClientAPI) -> bool:
     return not api.is_study_over
 
 
-def _in_new_process(work: Callable[[], bool]) -> bool:
-    """Returns what `work` does in a fork. If that fails, this process exits too."""
+def _play_in_new_process(samples: int, site_name: str, params: str | None) -> bool:
+    """Returns whether the study goes on. If the script fails, this process exits too.
+
+    A fork would share the caller's random state, thread pools and exit handlers.
+    """
     sys.stdout.flush()
-    with mmap.mmap(-1, 1) as result:
-        if (child := os.fork()) == 0:
-            result[0] = work()
-            sys.exit()
-        if status := os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]):
+    with open(os.memfd_create("round"), "r+b", buffering=0) as file:
+        pickle.dump((sys.path, sys.argv, operator.index(samples), site_name, params), file)
+        file.seek(0)
+        command = [sys.executable, "-P", "-c", _NEW_PROCESS, str(file.fileno())]
+        if status := subprocess.run(command, pass_fds=[file.fileno()]).returncode:
             sys.exit(status if status > 0 else f"the script was ended by signal {-status}")
-        return bool(result[0])
+        return os.pread(file.fileno(), 1, 0) == bytes([True])
+
+
+# The file brings the orders, and its first byte takes the result back.
+_NEW_PROCESS = """
+import os, pickle, sys
+file = open(int(sys.argv[1]), "rb")
+sys.path[:], sys.argv[:], samples, *others = pickle.load(file)
+from wardround import connect, flare
+api = flare._ClientAPI(connect(samples=samples), False, samples, *others)
+os.pwrite(file.fileno(), bytes([flare._run_script(sys.argv[0], api)]), 0)
+"""
 
 
 class _Info(dict[str, str]):

@@ -4,11 +4,12 @@ The shared control is the total of each site's last counted control. Beside it g
 that names that control, so a site whose update was lost knows that, and the two never fall out of step.
 
 A site may lack the control that its note names, as it does after the study has gone back. It then makes
-its note negative, and in the next round all sites begin their controls afresh.
+all notes negative, and in the next round all sites begin their controls afresh.
 """
 
 from __future__ import annotations
 
+import contextlib
 import hashlib
 import logging
 import math
@@ -57,14 +58,15 @@ def correction(
     total = _total(task.pooled, notes) if task.pooled else np.zeros(length)
     note = round(total[notes + site])
     new_note = _new_note(task, limit, unlike=note)
-    old = _load(_path(folder, note)) if note else np.zeros(notes)
+    old = _load(_path(folder, note), notes) if note else np.zeros(notes)
     _store(new, _path(folder, new_note), keeping=_path(folder, note))
     change = np.zeros(length)
     if old is None:
         log.warning("%s lacks the control of version %d, so all sites begin afresh", folder, task.version)
         # Nobody uses this total. Without noise it could show one site's part.
         change[:notes] = np.random.default_rng(list(_checksum(new))).uniform(-limit, limit, notes)
-        change[notes + site] = -note - 1
+        # A site with release 0.4.0 reads only its own note, and must not take the noise for a control.
+        change[notes:] = -math.floor(limit)
     else:
         change[:notes], change[notes + site] = new - old, new_note - note
     task.add(control=total, control_change=change)
@@ -109,9 +111,13 @@ def _path(folder: str | os.PathLike[str], note: int) -> Path:
     return Path(folder, f"control-{note}.f64")
 
 
-def _load(path: Path) -> Floats | None:
-    """It is `None` if the file is missing or damaged."""
-    file = path.read_bytes() if path.exists() else b""
+def _load(path: Path, length: int) -> Floats | None:
+    """It is `None` if the file is missing or damaged. Release 0.4.0 stored it as `.npy`."""
+    if not path.exists():
+        with contextlib.suppress(OSError, ValueError, EOFError):
+            return np.asarray(np.load(path.with_suffix(".npy"))[:length])
+        return None
+    file = path.read_bytes()
     control = np.frombuffer(file[32 : len(file) - len(file) % 8])
     return control if _checksum(control) == file[:32] else None
 
@@ -119,8 +125,9 @@ def _load(path: Path) -> Floats | None:
 def _store(control: Floats, path: Path, keeping: Path) -> None:
     """It must be on the disk before it can be counted."""
     path.parent.mkdir(0o700, parents=True, exist_ok=True)
-    for stale in {*path.parent.glob("control-*.f64"), *path.parent.glob("control-*.npy")} - {keeping, path}:
-        stale.unlink(missing_ok=True)
+    for stale in {*path.parent.glob("control-*.f64"), *path.parent.glob("control-*.npy")}:
+        if stale.stem not in (keeping.stem, path.stem):
+            stale.unlink(missing_ok=True)
     with replacing(path, _CONTROL) as file:
         file.write(_checksum(control) + control.tobytes())
 

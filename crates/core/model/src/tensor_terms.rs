@@ -63,12 +63,22 @@ impl TensorTerms {
         })
     }
 
-    /// Refuses a tie between tensors of different kinds, one of which could change while the other does not. No round may
-    /// train without this check.
+    /// Refuses a tie between tensors of different kinds, one of which could change while the other does not.
     pub fn check_ties(&self, layout: &Layout) -> Result<(), ModelError> {
+        self.check_moved_ties(layout, |_| true)
+    }
+
+    /// Refuses such a tie only if one of its names has moved. Earlier releases signed them, and one that rests does no harm.
+    pub fn check_moved_ties(
+        &self,
+        layout: &Layout,
+        has_moved: impl Fn(&str) -> bool,
+    ) -> Result<(), ModelError> {
         let tensors = layout.tensors();
-        let is_split =
-            |&(copy, source): &(usize, usize)| self.kind_of(&tensors[copy]) != self.kind_of(&tensors[source]);
+        let is_split = |&(copy, source): &(usize, usize)| {
+            let (copy, source) = (&tensors[copy], &tensors[source]);
+            self.kind_of(copy) != self.kind_of(source) && (has_moved(&copy.name) || has_moved(&source.name))
+        };
         match layout.ties().find(is_split) {
             Some((copy, source)) if tensors.iter().any(|tensor| self.is_averaged(tensor)) => {
                 Err(ModelError::SplitTie {

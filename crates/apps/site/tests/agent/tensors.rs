@@ -193,13 +193,17 @@ async fn a_signed_model_that_would_average_an_opaque_tensor_never_reaches_the_tr
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_site_does_not_train_on_a_tie_with_one_frozen_name() {
+async fn a_site_sends_no_update_that_moves_a_tie_with_one_frozen_name() {
     let zeros = |name| (Tensor::new(name, [ADAPTER], DType::F32), vec![0; 4 * ADAPTER]);
     let plain = Model::from_tensors(["adapter", "base", "own"].map(zeros)).unwrap();
     let tied =
         wardround_model::with_default_metadata(plain.bytes(), "wardround.tied", r#"{"base": "adapter"}"#);
-    let mut rig = rig_of(Model::parse(tied.unwrap().unwrap()).unwrap(), &["own"]);
+    let tied = Model::parse(tied.unwrap().unwrap()).unwrap();
+    let mut rig = rig_of(tied.clone(), &["own"]);
     rig.invite().await;
     rig.until(|state| withdrew(state, WithdrawalCause::WrongShape)).await;
-    assert_eq!(rig.script.borrow().model, Digest::default());
+
+    let mut resting = rig_of(tied, &["own"]);
+    resting.script.send_modify(|script| script.value = Some(0.0));
+    resting.upload().await;
 }

@@ -33,8 +33,17 @@ pub async fn train(
     History { returns, kept }: History,
     disk: &Disk,
 ) -> Result<Trained, Failure> {
+    let layout = whole.layout().clone();
+    let mut train = async |task: Task| {
+        let given = task.model.layout().clone();
+        let trained = trainer.train(task).await?;
+        let change = |name: &str| trained.update.changes().get(given.position(name)?);
+        let has_moved = |name: &str| change(name).is_some_and(|change| change.peak() != 0.0);
+        let ties = charter.tensors.check_moved_ties(&layout, has_moved);
+        ties.map(|()| trained).map_err(|split| Failure::WrongShape(split.to_string()))
+    };
     if charter.tensors.local.is_empty() {
-        return trainer.train(task).await;
+        return train(task).await;
     }
     let (version, is_scoring, averaged) = (task.version, task.is_scoring, task.model.layout().clone());
     let (files, terms) = (Files::new(disk.clone(), returns), charter.tensors.clone());
@@ -45,7 +54,7 @@ pub async fn train(
     let unfrozen = model.layout().clone();
 
     let names = local.layout().tensors().iter().map(|tensor| tensor.name.clone()).collect();
-    let mut trained = trainer.train(Task { model, local: names, ..task }).await?;
+    let mut trained = train(Task { model, local: names, ..task }).await?;
     let change = terms.take_local(&unfrozen, &mut trained.update);
     if is_scoring || local.layout().parameters() == 0 {
         return Ok(trained);

@@ -1,0 +1,36 @@
+"""A SCAFFOLD study of release 0.4.0 goes on while the sites upgrade their packages one by one."""
+
+from types import SimpleNamespace
+
+import numpy as np
+
+from wardround.algorithms import scaffold
+
+# One parameter, the count of records, and the notes of three sites, which were all counted at step 4.
+TOTAL = np.array([60.0, 30, 4, 4, 4])
+
+
+class Pooled(dict):
+    sites = 3
+
+
+def next_total(folder):
+    """What the sites get next, if only site 0 has upgraded and no gradient changes."""
+    sent, array = {}, {"shape": [5], "limit": 1e9}
+    task = SimpleNamespace(study="a", version=4, round=5, add=sent.update)
+    task.sums = {"control": array, "control_change": array}
+    task.pooled = Pooled(control=3 * TOTAL, control_change=np.zeros(5))
+    scaffold.correction(task, [1.0], samples=10, site=0, folder=folder)
+    return TOTAL + sent["control_change"] + [0, 0, 0, 1, 1]
+
+
+def test_a_control_that_the_old_package_stored_is_used_and_kept_for_a_retry(tmp_path):
+    np.save(tmp_path / "control-4.npy", [10.0, 10, 4, 0, 0])
+    for _ in range(2):
+        total = next_total(tmp_path)
+        assert total[[0, 1, 3, 4]].tolist() == [60, 30, 5, 5]
+        assert total[2] > 0
+
+
+def test_a_total_of_noise_names_no_control_that_an_old_package_has(tmp_path):
+    assert (next_total(tmp_path)[2:] < 0).all()
