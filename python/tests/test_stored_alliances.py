@@ -114,6 +114,10 @@ def test_an_old_backup_gives_out_no_number_again(stored):
     stored.run(f"study sign-waiver open.charter.json {terms} --root root --out after-backup.json")
     stored.operate("study allow-retry after-backup.json --study open")
     stored.operate("study start study.toml --charter later.json")
+    stored.run(
+        f"study sign-waiver later.json --at-version 0 --after-backup {formed} --root root --out w.json"
+    )
+    stored.operate("study allow-retry w.json --study later")
     gaps = {line["study"]: line["version"] // 1_000_000 for line in stored.audit("versions_lost")}
     assert gaps == {"open": formed // 1000, "later": formed // 1000}
     stored.operate("cluster backup second-backup")

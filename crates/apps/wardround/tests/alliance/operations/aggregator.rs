@@ -217,7 +217,19 @@ fn condition(applied_entries: u64) -> Vec<u8> {
     let (sickness, nothing, hung) = (None::<()>, [0u8; 0].as_slice(), 0usize);
     let (own_lag, majority_lag, late_links) = (0f32, Some(0f32), 0usize);
     let lag = (own_lag, majority_lag, late_links);
-    codec::encode(&(AGGREGATOR, true, sickness, lag, nothing, nothing, false, applied_entries, nothing, hung))
+    codec::encode(&(
+        AGGREGATOR,
+        true,
+        sickness,
+        lag,
+        nothing,
+        nothing,
+        false,
+        applied_entries,
+        nothing,
+        hung,
+        nothing,
+    ))
 }
 
 fn of_the_callers_cluster(request: &Request) -> response::Builder {
