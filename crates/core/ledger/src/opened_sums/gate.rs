@@ -52,11 +52,13 @@ impl OpenedSums {
         *self.refused_idle = None;
         let sums = &mut self.newest_era().terms.sums;
         sums.push(OpenedSum::Recorded { period, cap, idle: Some(idle) });
-        let count = |sum: &OpenedSum| match sum {
+        // A sum of format 8 has no count. It takes that of the next sum of updates for good, or it would match every later one.
+        let count = |sum: &mut OpenedSum| match sum {
+            OpenedSum::Recorded { idle: recorded, .. } if clipping.is_some() => *recorded.get_or_insert(idle),
             OpenedSum::Recorded { idle: recorded, .. } => recorded.unwrap_or(idle),
             OpenedSum::Unrecorded { .. } => 0,
         };
-        let counts = Vec::from_iter(sums.iter().map(count));
+        let counts = Vec::from_iter(sums.iter_mut().map(count));
         let have_mattered =
             charter.has_exact_updates() && counts.len() > 1 && counts.iter().any(|&it| it > 0);
         Ok(if have_mattered { counts } else { Vec::new() })

@@ -186,10 +186,15 @@ impl<T: Ord + Copy> Rule<T> {
         if !changed.is_empty() {
             choices.extend(Vec::from_iter(choices.iter().map(|few| few | &changed)));
         }
+        // After going back, a kept site may be missing from every sum on this model.
+        let kept = self.kept.iter().flatten().copied();
+        let gone =
+            BTreeSet::from_iter(kept.filter(|site| !sites.contains(site) && !self.exempt.contains(site)));
+        choices.iter_mut().for_each(|few| few.extend(&gone));
         choices.sort_by_key(BTreeSet::len);
         choices.dedup();
         choices.into_iter().take(MOST_WAIVERS_TRIED).find(is_enough).unwrap_or_else(|| {
-            let concerned = self.opened.iter().flatten().chain(sites);
+            let concerned = self.opened.iter().flatten().chain(sites).chain(&gone);
             concerned.copied().filter(|site| self.applies() && !self.exempt.contains(site)).collect()
         })
     }

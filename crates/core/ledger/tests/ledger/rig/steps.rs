@@ -64,6 +64,7 @@ impl Rig {
         }
     }
 
+    #[track_caller]
     pub fn order(&mut self, decision: Decision) {
         let is_taken = match decision {
             Decision::FormCommittee => self.ledger.cursor().stage == Stage::Deal,

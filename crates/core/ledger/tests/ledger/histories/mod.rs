@@ -3,10 +3,18 @@
 //! The attacker knows nothing of the retry rule. It reads each site's term off the integers that the site has sent, and takes
 //! the sites' updates for unrelated. Uploads are encoded and reviewed for real, but not masked or proven.
 //!
+//! Some histories have an [operator] who gives orders at random, and their [promises] are checked after each entry.
+//!
 //! `HISTORIES=10000` plays more of them, and `--nocapture` shows how often studies waited for the root.
+
+mod operator;
+mod promises;
+mod solver;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::panic::catch_unwind;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use rand::prelude::*;
@@ -20,6 +28,9 @@ use wardround_protocol::{AbortReason, Charter, RetryWait, SiteMessage, Stage, St
 use wardround_secagg::Pass;
 use wardround_words::Words;
 
+use self::operator::Operator;
+use self::promises::{Promise, Promises};
+use self::solver::is_isolated;
 use crate::gate::set_rounds;
 use crate::retries::restore;
 use crate::rig::*;
@@ -30,7 +41,7 @@ const USUAL_UPDATE: f32 = 1e-4;
 
 #[test]
 fn no_history_lets_a_reader_solve_for_a_site_that_no_waiver_names() {
-    let count = std::env::var("HISTORIES").map_or(60, |count| count.parse().unwrap());
+    let count = count_or(60);
     let histories: Vec<_> = (0..count).into_par_iter().map(|seed| History::play(seed, false)).collect();
     for sites in SIZES {
         let of_size = || histories.iter().filter(|it| it.weights.len() == sites);
@@ -56,6 +67,58 @@ fn the_same_attack_isolates_sites_under_the_rules_of_format_8() {
     assert!((0..200).into_par_iter().any(|seed| History::play(seed, true).leak.is_some()));
 }
 
+#[test]
+fn no_order_of_an_operators_acts_breaks_a_promise() {
+    let broken = broken_promises(count_or(120), Rules::Newest);
+    assert!(broken.is_empty(), "{broken:#?}");
+}
+
+/// The other promises may have been broken before the upgrade.
+#[test]
+fn a_study_goes_on_and_its_log_verifies_whenever_it_is_upgraded() {
+    let mut broken = broken_promises(count_or(45), Rules::Upgraded);
+    broken.retain(|promise, _| {
+        [Promise::NoPanic, Promise::GoesOn, Promise::LogVerifies, Promise::Chain].contains(promise)
+    });
+    assert!(broken.is_empty(), "{broken:#?}");
+}
+
+#[test]
+fn the_same_acts_find_the_bugs_of_format_8() {
+    let broken = broken_promises(90, Rules::Format8);
+    println!("{broken:#?}");
+    let missed = Promise::BROKEN_IN_FORMAT_8.iter().filter(|promise| !broken.contains_key(promise));
+    assert_eq!(Vec::from_iter(missed), [&Promise::Chain; 0]);
+}
+
+fn count_or(usual: u64) -> u64 {
+    std::env::var("HISTORIES").map_or(usual, |count| count.parse().unwrap())
+}
+
+/// For each broken promise, how many histories broke it and what the first of them saw.
+fn broken_promises(count: u64, rules: Rules) -> BTreeMap<Promise, (usize, String)> {
+    let seeds = operator::traced_seed().map_or(0..count, |seed| seed..seed + 1);
+    let panicked = |_| [(Promise::NoPanic, "see above".into())].into();
+    let play = |seed| (seed, catch_unwind(|| History::operated(seed, rules)).unwrap_or_else(panicked));
+    let found: Vec<_> = seeds.into_par_iter().map(play).collect();
+    let mut broken = BTreeMap::new();
+    for (seed, of_one_history) in found {
+        for (promise, seen) in of_one_history {
+            broken.entry(promise).or_insert((0, format!("seed {seed}: {seen}"))).0 += 1;
+        }
+    }
+    broken
+}
+
+/// The format whose rules a history's ledger follows.
+#[derive(Clone, Copy, PartialEq)]
+enum Rules {
+    Format8,
+    /// Format 8 at first, and the newest from some entry on.
+    Upgraded,
+    Newest,
+}
+
 struct History {
     rig: Rig,
     rng: StdRng,
@@ -74,16 +137,33 @@ struct History {
     waited_for_the_same_sites: bool,
     waited_for_names: bool,
     leak: Option<String>,
+    operator: Option<Operator>,
+    promises: Arc<Mutex<Promises>>,
+    /// From now on every site delivers, the leader is careful, and no sum is rejected.
+    is_calm: bool,
 }
 
 impl History {
     fn play(seed: u64, in_format_8: bool) -> Self {
+        let mut history = Self::new(seed, in_format_8, |_, _| {});
+        set_rounds(&mut history.rig, 999);
+        for _ in 0..ROUNDS {
+            history.let_sites_change();
+            history.go_back_now_and_then();
+            history.play_a_round();
+        }
+        history
+    }
+
+    /// `edit` also takes the number of sites.
+    fn new(seed: u64, in_format_8: bool, edit: impl FnOnce(&mut Charter, usize)) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         let sites = SIZES[seed as usize % SIZES.len()];
         let quorum = rng.random_range((sites / 2).max(3)..=sites);
         let clip_norm = if rng.random_ratio(1, 4) { ClipNorm::MEDIAN } else { ClipNorm::Outliers };
         let terms = |charter: &mut Charter| {
             (charter.max_weight, charter.scores_last, charter.limits.clip_norm) = (20_000, true, clip_norm);
+            edit(charter, sites);
         };
         let signed = if in_format_8 { Rig::signed_in_format_8 } else { Rig::signed };
         let mut history = Self {
@@ -100,17 +180,30 @@ impl History {
             waited_for_the_same_sites: false,
             waited_for_names: false,
             leak: None,
+            operator: None,
+            promises: Arc::default(),
+            is_calm: false,
         };
         history.rig.proves = false;
-        set_rounds(&mut history.rig, 999);
-        for _ in 0..ROUNDS {
-            history.let_things_happen();
-            history.play_a_round();
-        }
         history
     }
 
-    fn let_things_happen(&mut self) {
+    fn study(&self) -> &Study {
+        self.rig.ledger.study().unwrap()
+    }
+
+    /// How many sites have not been revoked. They are the first ones.
+    fn sites_left(&self) -> usize {
+        let is_left = |&site: &usize| self.rig.ledger.roster().authorize(&name(site), self.rig.now).is_ok();
+        (0..self.weights.len()).filter(is_left).count()
+    }
+
+    /// Whether a mishap strikes that comes once in so many times.
+    fn strikes(&mut self, once_in: u32) -> bool {
+        self.rng.random_ratio(1, once_in) && !self.is_calm
+    }
+
+    fn let_sites_change(&mut self) {
         let (sites, site) = (self.weights.len(), self.rng.random_range(0..self.weights.len()));
         if self.rng.random_ratio(1, 8) {
             self.weights[site] = (f64::from(self.weights[site]) * self.rng.random_range(0.8..2.0)) as u32;
@@ -122,6 +215,9 @@ impl History {
                 self.idle.insert(site);
             }
         }
+    }
+
+    fn go_back_now_and_then(&mut self) {
         if self.rig.version() > 0 && self.rng.random_ratio(1, 6) {
             if self.rng.random_ratio(1, 3) {
                 self.score();
@@ -148,29 +244,39 @@ impl History {
         set_rounds(rig, 999);
     }
 
-    fn play_a_round(&mut self) {
-        let (sites, era) = (self.weights.len(), *self.eras.last().unwrap());
-        let absent =
-            if self.rng.random_ratio(1, 3) { self.rng.random_range(0..=sites - self.quorum) } else { 0 };
+    /// Returns `None` unless the round ends with a version or a score.
+    fn play_a_round(&mut self) -> Option<()> {
+        let (sites, era) = (self.sites_left(), *self.eras.last().unwrap());
+        self.quorum = self.study().settings().quorum as usize;
+        let absent = if self.strikes(3) { self.rng.random_range(0..=sites - self.quorum) } else { 0 };
         self.sign_what_status_asks_for(sites - absent);
         // A site's records, and so its update, go by the model alone.
         let of_model = &mut StdRng::seed_from_u64(self.seed << 16 | era as u64);
         self.rig.update = USUAL_UPDATE * of_model.random_range(1.0..8.0);
-        self.rig.updates =
-            of_model.random_ratio(1, 3).then(|| (of_model.random_range(0..sites), 0.5)).into_iter().collect();
+        self.rig.updates = of_model
+            .random_ratio(1, 3)
+            .then(|| (of_model.random_range(0..self.weights.len()), 0.5))
+            .into_iter()
+            .collect();
         self.rig.updates.extend(self.idle.iter().map(|&site| (site, 0.0)));
 
         let rig = &mut self.rig;
-        rig.order(Decision::Invite((0..sites).map(name).collect()));
+        rig.decide(Decision::Invite((0..sites).map(name).collect()));
+        rig.ledger.round()?;
         rig.send_keys(0..self.quorum.max(sites * 2 / 3)).order(Decision::FormCommittee);
-        for (site, &weight) in self.weights.iter().enumerate() {
+        self.meddle_in_the_round()?;
+        let rig = &mut self.rig;
+        for (site, &weight) in self.weights[..sites].iter().enumerate() {
             rig.send(site, SiteMessage::Deal(rig.deal(site, |dealing| dealing.weight = weight)));
         }
         rig.order(Decision::FormCohort);
         rig.send_withdrawals(sites - absent..sites);
         let mut counted = Vec::from_iter(0..sites - absent);
         counted.iter().for_each(|&site| _ = rig.accept([site]));
-        if self.rng.random_ratio(1, 4) || rig.ledger.format() == Some(8) {
+        self.meddle_in_the_round()?;
+        let is_careless = self.strikes(4) || self.rig.ledger.format() == Some(8);
+        let rig = &mut self.rig;
+        if is_careless {
             // This leader is careless, so only the replicas stand in its way.
             counted.shuffle(&mut self.rng);
             let left_out =
@@ -184,25 +290,51 @@ impl History {
         rig.decide(Decision::Close);
         boot_ids(&[0, 1]).into_iter().for_each(|node| _ = rig.store(node));
         if rig.ledger.cursor().stage != Stage::Confirm {
-            return rig.order(Decision::Abort(AbortReason::RetryRule));
+            rig.order(Decision::Abort(AbortReason::RetryRule));
+            return None;
+        }
+        if self.study().is_scoring() {
+            return self.end_the_scoring_round();
         }
         let (terms, reports) = self.uploads();
-        let Some(learned) = self.review(&reports) else { return };
+        let learned = self.review(&reports)?;
         self.attack(era, terms);
-        if self.rng.random_ratio(1, 4) {
+        self.meddle_in_the_round()?;
+        if self.strikes(4) {
             self.rig.order(Decision::Abort(AbortReason::RejectedByValidation));
-        } else {
-            self.send_shares_until(Study::can_unmask, Rig::send_releases);
-            self.rig.order(Decision::Save(edited(self.rig.numbered_version(), |new| new.forecast = learned)));
-            self.eras.push(era + 1);
-            self.has_switched = false;
+            return None;
         }
+        self.send_shares_until(Study::can_unmask, Rig::send_releases);
+        let mut new = self.rig.numbered_version();
+        (new.forecast, new.metrics) = (learned, self.operator.as_mut().and_then(Operator::figures));
+        self.rig.order(Decision::Save(new));
+        self.eras.push(era + 1);
+        self.has_switched = false;
+        Some(())
+    }
+
+    fn end_the_scoring_round(&mut self) -> Option<()> {
+        self.send_shares_until(Study::can_review, Rig::send_confirmations);
+        self.send_shares_until(Study::can_review, Rig::send_mask_keys);
+        let (study, round) = (self.study(), self.rig.ledger.round().unwrap());
+        let weights = round.progress().accepted.into_iter().filter_map(|site| round.weight_of(&site));
+        if study.charter.body.is_lopsided(study.weight_cap(), weights) {
+            self.rig.order(Decision::Abort(AbortReason::OneSiteOutweighs));
+        } else {
+            self.rig.open();
+            // This sum has no updates, but a waiver covers its era from now on.
+            self.sums.entry(*self.eras.last().unwrap()).or_default();
+        }
+        self.meddle_in_the_round()?;
+        self.send_shares_until(Study::can_unmask, Rig::send_releases);
+        self.rig.order(Decision::Score(self.operator.as_mut().and_then(Operator::figures)));
+        Some(())
     }
 
     /// The root helps only if the study would wait even with all its sites online, or else now and then.
     fn sign_what_status_asks_for(&mut self, online: usize) {
-        let (sites, era) = (self.weights.len(), *self.eras.last().unwrap());
-        let online = if self.rng.random_ratio(1, 4) { online } else { sites };
+        let sites = self.weights.len();
+        let online = if self.strikes(4) { online } else { sites };
         let wait = |rig: &Rig| crate::retries::wait(rig, 0..online as u32);
         if wait(&self.rig).is_some_and(|wait| wait.to_string().contains("--same-sites")) {
             self.waited_for_the_same_sites |= online == sites;
@@ -213,10 +345,17 @@ impl History {
         {
             let named = Vec::from_iter((0..sites).filter(|&site| exposed.contains(&name(site))));
             self.waited_for_names |= online == sites;
-            self.rig.steer(Steering::AllowRetry(self.rig.waiver(&named)));
-            let later_eras = self.sums.range(era..).map(|(&era, _)| era);
-            self.waived.extend(later_eras.flat_map(|era| named.iter().map(move |&site| (era, site))));
+            self.waive(&named);
         }
+    }
+
+    fn waive(&mut self, named: &[usize]) {
+        self.rig.steer(Steering::AllowRetry(self.rig.waiver(named)));
+        let era = *self.eras.last().unwrap();
+        // With named sums, a waiver is needed even before a model's first sum.
+        let own = self.study().charter.body.keeps_its_sites().then_some(era);
+        let eras = self.sums.range(era..).map(|(&era, _)| era).chain(own);
+        self.waived.extend(eras.flat_map(|era| named.iter().map(move |&site| (era, site))));
     }
 
     /// What each site counts for in the sealed sum and how much of its update it has sent, and the sum of the size reports.
@@ -297,36 +436,4 @@ impl History {
             }
         }
     }
-}
-
-/// Whether the sums can be combined into nearly this site's update, at least by one other site that takes its own part off.
-///
-/// The rule lets a term be just under nine times the others together. They may be spread evenly, which gives the limit.
-fn is_isolated(sums: &[Vec<f64>], site: usize) -> bool {
-    let sites = sums.first().map_or(0, Vec::len);
-    let unit = |site: usize| Vec::from_iter((0..sites).map(|at| f64::from(at == site)));
-    (0..sites).filter(|&other| other != site).any(|other| {
-        let mut basis = vec![unit(other)];
-        for sum in sums {
-            let rest = without(&basis, sum);
-            // Less than this is the rounding of the words.
-            if norm(&rest) > 1e-6 * norm(sum) {
-                basis.push(rest.iter().map(|it| it / norm(&rest)).collect());
-            }
-        }
-        let squared_sine = norm(&without(&basis, &unit(site))).powi(2);
-        squared_sine * (1.0 + 81.0 * (sites - 2) as f64) < 0.999
-    })
-}
-
-/// What is left of a vector beside an orthonormal basis.
-fn without(basis: &[Vec<f64>], vector: &[f64]) -> Vec<f64> {
-    basis.iter().fold(vector.to_vec(), |rest, row| {
-        let along: f64 = rest.iter().zip(row).map(|(a, b)| a * b).sum();
-        rest.iter().zip(row).map(|(a, b)| a - along * b).collect()
-    })
-}
-
-fn norm(vector: &[f64]) -> f64 {
-    vector.iter().map(|it| it * it).sum::<f64>().sqrt()
 }

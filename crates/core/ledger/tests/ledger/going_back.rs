@@ -1,0 +1,40 @@
+//! Going back, where it meets named sums, revocations and deletions.
+
+use std::ops::Range;
+
+use wardround_ledger::Decision;
+use wardround_model::Metrics;
+use wardround_protocol::{Operation, RetryWait, Steering};
+
+use crate::gate::long_study;
+use crate::retries::{restore, wait};
+use crate::rig::*;
+
+#[test]
+fn a_study_of_sums_that_repeats_the_step_at_which_a_site_left_needs_a_waiver_for_that_site_alone() {
+    let mut rig = long_study(5, 4, |charter| {
+        charter.sums = serde_json::from_str(r#"{"patients": {"limit": 1000.0, "shape": []}}"#).unwrap();
+    });
+    save(&mut rig, 0..5, None);
+    rig.operate(Operation::Revoke(name(4)));
+    for _pass in 0..2 {
+        let Some(RetryWait::Sites { exposed, .. }) = wait(&rig, 0..4) else { panic!("it does not wait") };
+        assert_eq!(exposed, [name(4)]);
+        rig.steer(Steering::AllowRetry(rig.waiver(&[4])));
+        save(&mut rig, 0..4, None);
+        restore(&mut rig, 1);
+        rig.steer(Steering::AllowRetry(rig.waiver(&[])));
+    }
+}
+
+/// Saves a version with these sites alone.
+fn save(rig: &mut Rig, sites: Range<usize>, metrics: Option<Metrics>) {
+    rig.proves = false;
+    rig.order(Decision::Invite(sites.clone().map(name).collect()));
+    rig.send_keys(sites.clone()).order(Decision::FormCommittee);
+    rig.send_deals(sites.clone()).order(Decision::FormCohort);
+    rig.seal_with(sites.clone());
+    rig.send_confirmations(sites.clone()).send_mask_keys(sites.clone()).open();
+    let new = rig.send_releases(sites).numbered_version();
+    rig.order(Decision::Save(edited(new, |new| new.metrics = metrics)));
+}

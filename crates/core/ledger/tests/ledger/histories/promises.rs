@@ -1,0 +1,378 @@
+//! What the manual promises of a study's versions and course, checked after each entry.
+//!
+//! The checker keeps its own account, from the audit lines and the operator's orders, and compares the ledger with that.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use wardround_fixtures::CurrentStudy;
+use wardround_identity::{Digest, Name, Time};
+use wardround_ledger::{Command, Decision, Entry, Ledger, Study};
+use wardround_model::Metrics;
+use wardround_plan::{ClipNorm, Clipping};
+use wardround_protocol::numbering::step_of;
+use wardround_protocol::{AllianceEvent, BACKUP_LEASE, Event, Line, Mode, Operation, Retention};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    NoPanic,
+    /// Each version is built on the newest, by a quorum, and no number is used twice.
+    Chain,
+    /// No round begins while the study is paused, has finished, or lacks the waiver after a restore.
+    StandsStill,
+    /// A study ends only when it is stopped, or has run out of rounds or of patience. An amendment renews the patience.
+    EndsForAReason,
+    /// A study that is given all that it asks for saves a version.
+    GoesOn,
+    LogVerifies,
+    NoSiteIsIsolated,
+    /// Once a sum has clipped an outlier, every sum on that model has its bound.
+    ClippedAlike,
+    /// Only a step from the first model may lack a bound on outliers.
+    Bounded,
+    /// With named sums, a version has the sites of the one before, unless a waiver names those that differ.
+    SameSites,
+    /// The best version is the one with the best figure among those that are kept and were not given up.
+    Best,
+    KeepsWhatTheRuleKeeps,
+    KeepsTheBest,
+    KeepsTheTarget,
+    KeepsWhatABackupLists,
+    /// Under a rule, a version stays only while there is a reason.
+    KeepsNothingElse,
+    /// No entry makes a version of a model that the nodes have given up.
+    VersionsHaveBytes,
+}
+
+impl Promise {
+    /// With the ids of the independent tests' findings: W1, W2, W6, P5, O1, O3, O7, O12 and O13.
+    pub const BROKEN_IN_FORMAT_8: [Self; 9] = [
+        Self::ClippedAlike,
+        Self::SameSites,
+        Self::EndsForAReason,
+        Self::Bounded,
+        Self::KeepsWhatABackupLists,
+        Self::KeepsWhatTheRuleKeeps,
+        Self::VersionsHaveBytes,
+        Self::KeepsTheTarget,
+        Self::Best,
+    ];
+}
+
+#[derive(Clone, Default)]
+pub struct Promises {
+    /// What was seen when each was first broken.
+    pub broken: BTreeMap<Promise, String>,
+    versions: BTreeMap<u64, Version>,
+    /// The highest numbers that any cluster has used, even one that was lost.
+    last_round: u64,
+    last_saved: u64,
+    eras: BTreeMap<usize, Era>,
+    course: Course,
+    keeping: Keeping,
+    ranking: Ranking,
+}
+
+#[derive(Clone, Default)]
+struct Version {
+    hash: Digest,
+    era: usize,
+    has_met_a_target: bool,
+    is_deleted: bool,
+}
+
+#[derive(Clone, Default)]
+struct Era {
+    /// That of a sum which has clipped an outlier.
+    clipping: Option<Clipping>,
+    /// The sites of the last step that was saved from it.
+    sites: Option<BTreeSet<Name>>,
+    waived: BTreeSet<Name>,
+}
+
+#[derive(Clone, Default)]
+struct Course {
+    rounds: u64,
+    is_stopped: bool,
+    is_finished: bool,
+    pause_at: Option<u64>,
+    lacks_a_waiver: bool,
+}
+
+#[derive(Clone, Default)]
+struct Keeping {
+    rule: Option<Retention>,
+    /// The versions before this one were not among the rule's last when it was last applied. It is `None` while no rule is in force.
+    judged_before: Option<u64>,
+    /// When each running backup was last heard from, and the versions that it lists.
+    backups: BTreeMap<u64, (Time, BTreeSet<u64>)>,
+    /// What the nodes had to keep before this entry.
+    files: BTreeSet<Digest>,
+}
+
+/// Its figures are turned so that the least is the best.
+#[derive(Clone, Default)]
+struct Ranking {
+    figures: Vec<(u64, f64)>,
+    panel: BTreeSet<Name>,
+    passed_over: u32,
+    to_beat: Option<f64>,
+    misses: u32,
+}
+
+impl Promises {
+    /// For a study that has just started.
+    pub fn of(study: &Study) -> Self {
+        Self {
+            versions: [(0, Version { hash: study.charter.body.first_model, ..Version::default() })].into(),
+            course: Course { rounds: study.settings().rounds, ..Course::default() },
+            ..Self::default()
+        }
+    }
+
+    pub fn require(&mut self, promise: Promise, holds: bool, seen: impl FnOnce() -> String) {
+        if !holds {
+            self.broken.entry(promise).or_insert_with(seen);
+        }
+    }
+
+    pub fn note_backup(&mut self, id: u64, given_up: &BTreeSet<u64>, now: Time) {
+        let listed = self.kept().filter(|version| !given_up.contains(version)).collect();
+        self.keeping.backups.insert(id, (now, listed));
+    }
+
+    /// The cluster was restored from the backup of an `earlier` moment, which wrote these lines.
+    pub fn go_on_from(&mut self, earlier: Self, ledger: &Ledger, lines: &[String]) {
+        let Self { broken, last_round, last_saved, .. } = std::mem::take(self);
+        *self = Self { broken, last_round, last_saved, ..earlier };
+        self.keeping.backups.clear();
+        for text in lines {
+            self.follow(&serde_json::from_str::<Line>(text).unwrap().event, ledger.study().unwrap());
+        }
+        self.keeping.judged_before = None;
+    }
+
+    pub fn check(&mut self, ledger: &Ledger, entry: &Entry, events: &[Event]) {
+        let (study, backups) = (ledger.study().unwrap(), &mut self.keeping.backups);
+        match &entry.command {
+            Command::Operate { operation: Operation::EndBackup(id), .. } => _ = backups.remove(id),
+            Command::Operate { operation: Operation::ProlongBackup(id), .. } => {
+                backups.entry(*id).and_modify(|(heard_at, _)| *heard_at = entry.at);
+            }
+            Command::Decide {
+                decision: Decision::Open(forecast) | Decision::OpenSum { forecast, .. },
+                ..
+            } => {
+                self.check_clipping(study, forecast.plan.clipping.is_fixed);
+            }
+            _ => {}
+        }
+        self.keeping.backups.retain(|_, (heard_at, _)| entry.at.since(*heard_at) < BACKUP_LEASE);
+        events.iter().for_each(|event| self.follow(event, study));
+
+        let (best, expected) = (study.best().map(|best| best.version), self.best());
+        self.require(Promise::Best, best == expected || study.versions().is_erased(), || {
+            format!("the best is {best:?}, not {expected:?}")
+        });
+        let listed =
+            study.versions().iter().map(|it| (it.number, it.hash, study.versions().is_deleted(it.number)));
+        let agree = listed.eq(self.versions.iter().map(|(&number, it)| (number, it.hash, it.is_deleted)));
+        self.require(Promise::Chain, agree, || "the ledger has other versions than its log".into());
+        let has_no_reason = |&version: &u64| {
+            self.reason_to_keep(version).is_none() && !study.versions().is_in_archive(version)
+        };
+        let needless =
+            self.kept().take_while(|&version| Some(version) < self.keeping.judged_before).find(has_no_reason);
+        // A backup may also hold the version that was being made when it began.
+        let holds = needless.is_none() || !self.keeping.backups.is_empty();
+        self.require(Promise::KeepsNothingElse, holds, || format!("{needless:?} is kept"));
+        self.keeping.files = study.versions().files().collect();
+    }
+
+    fn follow(&mut self, event: &Event, study: &Study) {
+        let (&newest, Version { era, hash: newest_hash, .. }) = self.versions.last_key_value().unwrap();
+        let (era, newest_hash, seen) = (*era, *newest_hash, || format!("{event:?}"));
+        let patience = study.charter.body.best.as_ref().and_then(|rule| rule.patience);
+        let has_run_out = patience.is_some_and(|most| self.ranking.misses >= most);
+        match event {
+            Event::Invited { round, .. } => {
+                let Course { is_finished, lacks_a_waiver, pause_at, .. } = self.course;
+                let is_paused = pause_at.is_some_and(|step| step_of(newest) >= step);
+                self.require(Promise::StandsStill, !(is_finished || lacks_a_waiver || is_paused), seen);
+                self.require(Promise::Chain, *round > self.last_round, seen);
+                self.last_round = *round;
+            }
+            Event::Saved { version, hash, parent, sites, metrics, .. } => {
+                let follows = (*version, *parent) == (newest + 1, newest_hash) && *version > self.last_saved;
+                self.require(
+                    Promise::Chain,
+                    follows && sites.len() >= study.charter.body.least_quorum as usize,
+                    seen,
+                );
+                self.last_saved = *version;
+                self.versions.insert(*version, Version { hash: *hash, era: era + 1, ..Version::default() });
+                let are_the_same = self.note_sites(era, sites.iter().cloned().collect());
+                self.require(Promise::SameSites, are_the_same || !study.charter.body.keeps_its_sites(), seen);
+                if let Some(figure) = self.ranking.rank(newest, metrics, sites, study) {
+                    self.ranking.try_patience(figure);
+                }
+            }
+            Event::Scored { version, sites, metrics, .. } => {
+                _ = self.ranking.rank(*version, metrics, sites, study)
+            }
+            Event::Restored { version, from_version, .. } => {
+                self.copy(*from_version, *version);
+                self.ranking
+                    .figures
+                    .retain(|(version, _)| version <= from_version && !self.versions[version].is_deleted);
+                (self.ranking.to_beat, self.ranking.misses) = (None, 0);
+                self.course.is_finished &= !has_run_out;
+            }
+            Event::VersionsLost { after, version } => {
+                self.copy(*after, *version);
+                self.course.lacks_a_waiver = false;
+            }
+            Event::Alliance(AllianceEvent::ClusterRestored) => self.course.lacks_a_waiver = true,
+            Event::RetryAllowed { waiver, .. } => {
+                self.eras.entry(era).or_default();
+                self.eras.range_mut(era..).for_each(|(_, it)| it.waived.extend(waiver.body.sites.clone()));
+            }
+            Event::TargetReached { version } => {
+                self.versions.get_mut(version).unwrap().has_met_a_target = true
+            }
+            Event::Paused { at_version, .. } => self.course.pause_at = Some(step_of(*at_version)),
+            Event::Resumed { .. } => self.course.pause_at = None,
+            Event::Stopped { .. } => self.course.is_stopped = true,
+            Event::Amended { settings, .. } => {
+                if std::mem::take(&mut self.course.is_finished) || has_run_out {
+                    (self.ranking.to_beat, self.ranking.misses) = (None, 0);
+                }
+                self.course.rounds = settings.rounds;
+                self.keeping.end_the_rule_of_a_finished_study();
+            }
+            Event::StudyFinished { .. } => {
+                let is_due =
+                    std::mem::take(&mut self.course.is_stopped) || step_of(newest) >= self.course.rounds;
+                self.require(Promise::EndsForAReason, is_due || has_run_out, seen);
+                self.course.is_finished = true;
+            }
+            Event::DeletionAllowed { rule, .. } => self.keeping.rule = Some(rule.body.clone()),
+            Event::Deleted { from, before } => {
+                for version in Vec::from_iter(self.versions.range(from..before).map(|(&number, _)| number)) {
+                    if let Some(promise) = self.reason_to_keep(version) {
+                        self.require(promise, false, || format!("version {version} is deleted"));
+                    }
+                    self.versions.get_mut(&version).unwrap().is_deleted = true;
+                }
+            }
+            _ => {}
+        }
+        let is_standing = self.keeping.judged_before.is_some();
+        if matches!(event, Event::DeletionAllowed { .. })
+            || (matches!(event, Event::Saved { .. }) && is_standing)
+        {
+            let last = self.keeping.rule.as_ref().unwrap().last as usize;
+            self.keeping.judged_before =
+                Some(self.versions.keys().nth_back(last).map_or(0, |version| version + 1));
+        }
+    }
+
+    fn kept(&self) -> impl Iterator<Item = u64> {
+        self.versions.iter().filter(|(_, it)| !it.is_deleted).map(|(&number, _)| number)
+    }
+
+    fn best(&self) -> Option<u64> {
+        self.ranking.figures.iter().min_by(|a, b| a.1.total_cmp(&b.1)).map(|&(version, _)| version)
+    }
+
+    /// The promise that deleting this version would break.
+    fn reason_to_keep(&self, version: u64) -> Option<Promise> {
+        let Some(rule) = &self.keeping.rule else { return Some(Promise::KeepsWhatTheRuleKeeps) };
+        let is_in_the_rule = self.versions.range(version..).count() as u64 <= rule.last
+            || rule.every.is_some_and(|every| step_of(version).is_multiple_of(every))
+            || rule.versions.iter().any(|&named| step_of(named) == step_of(version));
+        let reasons = [
+            (Promise::KeepsWhatTheRuleKeeps, is_in_the_rule),
+            (Promise::KeepsTheBest, rule.last > 0 && self.best() == Some(version)),
+            (Promise::KeepsTheTarget, rule.last > 0 && self.versions[&version].has_met_a_target),
+            (
+                Promise::KeepsWhatABackupLists,
+                self.keeping.backups.values().any(|(_, listed)| listed.contains(&version)),
+            ),
+        ];
+        reasons.into_iter().find_map(|(promise, applies)| applies.then_some(promise))
+    }
+
+    fn copy(&mut self, from: u64, to: u64) {
+        let Version { hash, era, .. } = self.versions[&from];
+        let has_bytes = self.keeping.files.contains(&hash);
+        self.require(Promise::VersionsHaveBytes, has_bytes, || format!("version {to} copies {from}"));
+        self.versions.insert(to, Version { hash, era, ..Version::default() });
+        self.keeping.end_the_rule_of_a_finished_study();
+    }
+
+    /// Takes the sites of a saved step, and returns whether they are those that a study with named sums must keep to.
+    fn note_sites(&mut self, era: usize, sites: BTreeSet<Name>) -> bool {
+        let before = self.eras.entry(era.saturating_sub(1)).or_default().sites.clone();
+        let own = self.eras.entry(era).or_default();
+        let waived = std::mem::take(&mut own.waived);
+        own.sites = Some(sites.clone());
+        before.is_none_or(|before| (&before ^ &sites).is_subset(&waived))
+    }
+
+    /// Looks at the round whose sum the leader has just asked to open.
+    fn check_clipping(&mut self, study: &Study, has_clipped: bool) {
+        let Some(context) = study.round().and_then(|round| round.context()).filter(|it| !it.is_scoring)
+        else {
+            return;
+        };
+        let (number, now) = (self.versions.values().last().unwrap().era, context.plan.clipping);
+        let era = self.eras.entry(number).or_default();
+        let before = std::mem::replace(&mut era.clipping, has_clipped.then_some(now));
+        let is_alike = before.is_none_or(|it| (it.bound, it.median) == (now.bound, now.median));
+        let (is_waived, seen) =
+            (era.waived.len() >= 3, || format!("{:?} has {now:?} after {before:?}", study.cursor()));
+        self.require(Promise::ClippedAlike, is_alike || is_waived, seen);
+        self.require(
+            Promise::Bounded,
+            number == 0 || now.bound.is_some() || study.charter.body.limits.clip_norm != ClipNorm::Outliers,
+            seen,
+        );
+    }
+}
+
+impl Keeping {
+    fn end_the_rule_of_a_finished_study(&mut self) {
+        if self.rule.take_if(|rule| rule.finished_at.is_some()).is_some() {
+            self.judged_before = None;
+        }
+    }
+}
+
+impl Ranking {
+    /// Returns the figure, unless it is passed over because it lacks some of the last one's sites.
+    fn rank(
+        &mut self,
+        version: u64,
+        metrics: &Option<Metrics>,
+        sites: &[Name],
+        study: &Study,
+    ) -> Option<f64> {
+        let (rule, loss) = study.charter.body.best.as_ref().zip(metrics.as_ref()?.loss)?;
+        let sites = BTreeSet::from_iter(sites.iter().cloned());
+        if sites != self.panel && sites.is_subset(&self.panel) && self.passed_over < 3 {
+            self.passed_over += 1;
+            return None;
+        }
+        (self.panel, self.passed_over) = (sites, 0);
+        let figure = if rule.mode == Mode::Min { loss } else { -loss };
+        self.figures.push((version, figure));
+        Some(figure)
+    }
+
+    fn try_patience(&mut self, figure: f64) {
+        self.misses += 1;
+        if self.to_beat.is_none_or(|to_beat| figure < to_beat) {
+            (self.to_beat, self.misses) = (Some(figure), 0);
+        }
+    }
+}
