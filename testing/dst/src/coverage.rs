@@ -5,6 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use wardround_protocol::Event;
+use wardround_protocol::numbering::step_of;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Coverage(BTreeMap<String, Reached>);
@@ -48,6 +49,13 @@ impl Coverage {
             Event::Recalibrated { cause, .. } => self.reach(format!("repeated: {cause:?}")),
             Event::Voided { .. } => self.reach("round: batch voided"),
             Event::RetryAllowed { .. } => self.reach("study: the root waived the retry rule"),
+            Event::Amended { .. } => self.reach("operator: amended"),
+            Event::Stopped { .. } => self.reach("operator: stopped the study"),
+            Event::Restored { from_version, .. } if step_of(*from_version) > 1 => {
+                self.reach("operator: went back to a later version than the first");
+            }
+            Event::VersionsLost { .. } => self.reach("operator: restored the cluster"),
+            Event::Archived { .. } => self.reach("operator: archived"),
             Event::LeftOut { .. } => self.reach("round: sites left out"),
             Event::Scored { .. } => self.reach("round: scored"),
             Event::Saved { clipped_sites: 0, .. } => self.reach("round: saved"),

@@ -1,10 +1,11 @@
 //! The one true log, pieced together from what the nodes apply. The first node to apply an entry adds it.
 //!
-//! Each entry also goes to a ledger of the simulation's own, which is never restored. Every node must agree with that.
+//! Each entry also goes to a ledger of the simulation's own, which never starts from a snapshot. Every node must agree with that.
 
 use wardround_identity::{Digest, codec};
 use wardround_ledger::{
-    Applied, BootId, Command, Decision, Entry, Ledger, NodeId, Outcome, ProvenUpload, Round, Study, Verdict,
+    Applied, Backup, BootId, Command, Decision, Entry, Ledger, NodeId, Outcome, ProvenUpload, Round, Study,
+    Verdict,
 };
 use wardround_protocol::{AbortReason, Line};
 
@@ -47,6 +48,16 @@ impl Env {
         if self.note_ledger(node, digest, ledger).is_some() {
             self.coverage.reach("node: snapshot installed");
         }
+    }
+
+    /// The cluster is lost, and the nodes are about to form a new one from this backup.
+    pub fn begin_a_log_from(&mut self, backup: Backup) {
+        let (ledger, lines) = backup.restore(&self.cast.authority);
+        lines.iter().for_each(|text| self.append_to_audit(text));
+        let start = Committed::new(Digest::default(), &Applied { outcome: Outcome::Done, lines }, &ledger);
+        (self.log.entries, self.log.ledger, self.log.boots) =
+            ([(0, start)].into(), ledger, Default::default());
+        self.nodes.values_mut().skip(1).for_each(|node| node.is_damaged = true);
     }
 
     /// Ends the simulation's copy of the audit log with a checkpoint, so that it can be verified.

@@ -25,7 +25,11 @@ pub fn start(id: NodeId) {
         trust_disk: std::mem::take(&mut env.node(id).trust_disk),
         validate: None,
         certificate_lifetime: env.cast.certificate_lifetime,
-        upkeep: UpkeepConfig::default(),
+        upkeep: UpkeepConfig {
+            archive: env.plan.is_operated.then(|| "first".into()),
+            second_archive: env.plan.is_operated.then(|| "second".into()),
+            ..UpkeepConfig::default()
+        },
         on_sum: Some(Arc::new(|place, words| env::with(|env| env.tap_sum(place, words)))),
     });
     let kit = config.kit.clone();

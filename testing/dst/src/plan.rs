@@ -50,6 +50,10 @@ pub struct Plan {
     pub scores_last: bool,
     /// Whether the charter lets the sites in its named sums change.
     pub accepts_changing_sites: bool,
+    /// Whether the operator amends, stops, goes back, backs up, archives, deletes and renews during the storm.
+    pub is_operated: bool,
+    /// Whether the cluster is restored from a backup, and the study goes back, before the storm begins.
+    pub starts_restored: bool,
     pub storm: Storm,
     /// The one fault of a scripted run, until it has struck.
     pub script: Option<Script>,
@@ -113,6 +117,9 @@ const DAY: Duration = Duration::from_secs(86_400);
 const FIRST_LONG_SEED: u64 = 1_000_000_000;
 
 impl Plan {
+    /// Earlier seeds were pinned before there were operated ones, and keep their plans.
+    pub const FIRST_OPERATED_SEED: u64 = 2_000_000_000;
+
     pub fn draw(seed: u64) -> Self {
         let rng = &mut StdRng::seed_from_u64(!seed);
         let sites = pick(rng, &[4, 4, 5, 5, 5, 6, 6, 8]);
@@ -140,6 +147,8 @@ impl Plan {
             has_sums: false,
             scores_last: Self::scores_last(seed),
             accepts_changing_sites: false,
+            is_operated: false,
+            starts_restored: false,
             storm: Storm::draw(rng),
             inclusion_hundredths: pick(rng, &[0, 50, 500]),
             time_box: TRAINING_MS,
@@ -172,6 +181,7 @@ impl Plan {
         };
         // A study takes its shortcuts only after its first version, so these seeds spend most of their storm on them.
         let plan = if seed >= FIRST_LONG_SEED { Self { versions: 8, ..plan } } else { plan };
+        let plan = if seed >= Self::FIRST_OPERATED_SEED { plan.operated() } else { plan };
         if Self::has_noise(seed) {
             plan.with_noise(rng)
         } else if Self::has_sums(seed) {
@@ -194,6 +204,12 @@ impl Plan {
     /// Whether this seed's study scores its last version. Other seeds were pinned before that, and keep their plans.
     pub fn scores_last(seed: u64) -> bool {
         (1_000_000..2_000_000).contains(&seed) && matches!(seed % 13, 2 | 3)
+    }
+
+    /// The last digit of a seed chooses its kind of storm, so the one before it chooses the start.
+    fn operated(self) -> Self {
+        let starts_restored = (self.seed / 10).is_multiple_of(2);
+        Self { is_operated: true, starts_restored, has_two_studies: false, ..self }.with_no_sick_node()
     }
 
     /// Most such studies keep their sites, and need a waiver if one is revoked.
@@ -237,7 +253,7 @@ impl Plan {
         }
     }
 
-    /// A flipped bit costs time, which a sick node must not.
+    /// A flipped bit or an operator's act costs time, which a sick node must not.
     pub(crate) fn with_no_sick_node(mut self) -> Self {
         self.storm.sickness = None;
         self
@@ -281,6 +297,10 @@ impl Links {
 }
 
 impl Storm {
+    pub fn has(&self, fault: Fault) -> bool {
+        self.faults.iter().any(|&(drawn, _)| drawn == fault)
+    }
+
     /// Whether it holds up the work of the nodes all the time, and not only where a fault strikes.
     pub fn troubles_all_nodes(&self) -> bool {
         let calm = Weather::default();

@@ -38,6 +38,8 @@ pub enum Script {
     FlippedRanges,
     /// A batch is accepted and voided, and only seconds later does its maker hear that it was accepted.
     LateVerdict,
+    /// Every node loses its batches, and a voided upload takes a quarter of a minute to cross its site's link again.
+    SlowResend,
     /// A site is cut off while every node is replaced, and then the removed nodes restart.
     MissedReplacements,
     /// Of the two replicas that have a model, one is wiped and revoked, while the other is slow to answer its peers.
@@ -188,6 +190,21 @@ impl Script {
             }
             // Only after the storm must a site send a voided upload again in time.
             Self::LateVerdict => Plan { quorum: 4, storm: Storm { longest: 1_000, ..plan.storm }, ..plan },
+            Self::SlowResend => {
+                let links = Links { site_bytes_per_s: vec![33_000], ..Links::fast() };
+                let storm = Storm { longest: 1_000, ..plan.storm };
+                Plan {
+                    quorum: 4,
+                    versions: 1,
+                    parameters: 6_000,
+                    has_sums: true,
+                    momentum: 0.0,
+                    accepts_changing_sites: false,
+                    links,
+                    storm,
+                    ..plan
+                }
+            }
             Self::MissedReplacements
             | Self::GrowthPastALaggard
             | Self::GrowthAfterAReplacement
@@ -241,6 +258,7 @@ impl Env {
             Some(Script::UnstoredAddresses) => self.crash_without_the_new_addresses(aftermath),
             Some(Script::LostUpload) => self.lose_an_upload(aftermath),
             Some(Script::LateVerdict) => self.delay_a_verdict(aftermath),
+            Some(Script::SlowResend) => self.lose_the_batches(aftermath),
             Some(Script::MissedReplacements) => self.replace_every_node(aftermath),
             Some(Script::RevokedWithoutItsModel) => self.revoke_a_wiped_replica(aftermath),
             Some(Script::GrowthPastALaggard) => self.grow_past_a_laggard(aftermath),
@@ -343,6 +361,12 @@ impl Env {
         self.crash(Party::Site(site), aftermath);
         self.sites[site].disk.lose_file("masked-upload");
         Some(())
+    }
+
+    fn lose_the_batches(&mut self, aftermath: &mut Aftermath) -> Option<()> {
+        let batches = Vec::from_iter(self.log.round()?.batches().map(|(id, _)| *id));
+        batches.iter().for_each(|&batch| self.lose_everywhere(batch, aftermath));
+        (!batches.is_empty()).then_some(())
     }
 
     /// The maker must be a follower, since a leader's verdicts do not cross the network.

@@ -20,10 +20,15 @@ impl Env {
             return None;
         }
         let (ledger, study, now) = (&self.log.ledger, self.log.study()?, self.true_time());
-        let RetryWait::Sites { exposed, version, .. } = study.retry_wait(ledger.roster(), now, |_| true)?
+        let RetryWait::Sites { exposed, version, repeats_a_saved_step, .. } =
+            study.retry_wait(ledger.roster(), now, |_| true)?
         else {
             return None;
         };
+        // Even the same sites need a waiver to repeat a saved step, which the search for a safe set does not know.
+        if repeats_a_saved_step {
+            return Some(self.cast.waive(version, exposed));
+        }
         let usable: Vec<Name> = (ledger.standings(Some(study), now).into_iter())
             .filter(|(site, _, standing)| standing.may_be_invited() && !self.is_liar(site))
             .map(|(site, ..)| site.clone())

@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use rayon::ThreadPoolBuilder;
 use serde::{Deserialize, Serialize};
 use wardround_identity::Digest;
+use wardround_ledger::Study;
+use wardround_protocol::numbering::step_of;
 
 use crate::check::{self, Watch};
 use crate::env::{self, Env, Ms, Party, Phase, STEP, TICK, network};
@@ -57,6 +59,11 @@ pub fn simulate(plan: Plan) -> Run {
     thread.expect("a thread can be started").join().expect("the simulation itself does not panic")
 }
 
+/// A study that was stopped before its last version is to go on.
+fn has_ended(study: &Study) -> bool {
+    study.is_finished() && study.newest().number >= study.last_version()
+}
+
 fn take_over_this_thread(plan: &Plan) {
     if let Some(bug) = plan.bug {
         wardround_planted::plant(bug).expect("this build has no planted bugs; add --features planted-bugs");
@@ -74,6 +81,7 @@ impl World {
         self.run_until(|env| {
             env.has_settled()
                 && !env.intruder_is_at_work
+                && !env.operator_is_at_work
                 && env.sites_have_finished()
                 && env.nodes_are_up_to_date()
                 && check::leftovers(env).is_empty()
@@ -128,6 +136,7 @@ impl World {
         env::with(|env| env.crash_where_disks_failed(&mut self.aftermath));
         env::with(|env| env.follow_script(&mut self.aftermath));
         env::with(|env| env.spring_ambushes(&mut self.aftermath));
+        env::with(Env::restart_agents_of_a_study_that_goes_on);
         env::with(|env| match env.phase {
             Phase::Storm { until } if env.now >= until || env.has_had_enough_rounds() => {
                 // An agent that stopped in the last step must still be started again, although healing ends its wait.
@@ -209,7 +218,18 @@ impl Env {
     }
 
     fn has_had_enough_rounds(&self) -> bool {
-        self.log.cursor().round > MOST_STORMY_ROUNDS || self.study_has_ended()
+        let most = if self.plan.is_operated { 2 * MOST_STORMY_ROUNDS } else { MOST_STORMY_ROUNDS };
+        step_of(self.log.cursor().round) > most || self.study_has_ended()
+    }
+
+    /// An agent ends when its study is stopped, so its hospital must start it again.
+    fn restart_agents_of_a_study_that_goes_on(&mut self) {
+        let goes_on = self.plan.is_operated && self.log.study().is_some_and(|study| !study.is_finished());
+        for site in (0..self.sites.len()).filter(|_| goes_on) {
+            if std::mem::take(&mut self.sites[site].has_seen_the_end) {
+                self.ailments_mut(Party::Site(site)).down = self.now + TICK;
+            }
+        }
     }
 
     fn nodes_are_up_to_date(&self) -> bool {
@@ -232,11 +252,11 @@ impl Env {
     }
 
     pub fn study_has_ended(&self) -> bool {
-        self.log.study().is_some_and(|study| study.is_finished())
+        self.log.study().is_some_and(has_ended)
     }
 
     pub fn all_studies_have_ended(&self) -> bool {
-        self.log.ledger.studies().iter().filter(|study| study.is_finished()).count() == self.studies().len()
+        self.log.ledger.studies().iter().filter(|study| has_ended(study)).count() == self.studies().len()
     }
 
     /// Says which study each violation is of, if there are two.

@@ -4,7 +4,9 @@ use super::{Finding, ensure};
 use crate::env::Env;
 
 pub fn look(env: &Env) -> Finding {
-    for file in env.log.study().into_iter().flat_map(|study| study.versions().files()) {
+    // A restored cluster has no replicas until it has formed.
+    let study = env.log.study().filter(|_| !env.replicas().is_empty());
+    for file in study.into_iter().flat_map(|study| study.versions().files()) {
         let (having, lacking): (Vec<_>, Vec<_>) = env
             .replicas()
             .iter()

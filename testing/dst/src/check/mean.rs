@@ -22,6 +22,7 @@ pub fn check(env: &Env) -> Finding {
     for event in env.history.events() {
         match event {
             Event::Accepted { round, site, hash, .. } => _ = uploads.insert((round, site), hash),
+            Event::Restored { .. } => last_step.fill(0.0),
             Event::Saved { round, version, hash, parent, sites, weight_cap, clipped_sites, .. } => {
                 let transcript = &env.history.study.rounds[round];
                 let counted = sites.iter().map(|site| transcript.updates.get(uploads.get(&(round, site))?));

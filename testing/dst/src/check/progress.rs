@@ -8,7 +8,7 @@ use wardround_identity::Name;
 use wardround_protocol::{AbortReason, Cursor, Event, Stage};
 
 use super::{Finding, ensure};
-use crate::env::{Env, Ms};
+use crate::env::{Env, Ms, Party};
 
 #[derive(Default)]
 pub struct Watch {
@@ -55,12 +55,22 @@ impl Watch {
         // With a long time box, the site may first have to wait out a poll on a dead connection.
         let resend = LONGEST_RESEND.max(env.plan.time_box / 10);
         if cursor.stage == Stage::Upload && !misjudged && env.now - self.moved_at > resend {
-            let silent = yet_to_send_again(env, cursor.round);
+            let mut silent = yet_to_send_again(env, cursor.round);
+            silent.retain(|site| !is_still_sending(site, env.now - self.moved_at - resend, env));
             ensure!(silent.is_empty(), "{silent:?} never sent again in round {}", cursor.round);
         }
         ensure!(self.attempts <= MOST_ATTEMPTS, "{MOST_ATTEMPTS} rounds on version {version} saved nothing");
         Ok(())
     }
+}
+
+/// Whether the site has sent bytes lately, and its link alone explains why it is `late` by so much.
+fn is_still_sending(site: &Name, late: Ms, env: &Env) -> bool {
+    env.cast.number_of(site).is_some_and(|site| {
+        let (last_piece_at, bytes) = env.sites[site].sending;
+        env.now - last_piece_at <= LONGEST_RESEND
+            && late <= bytes * 1_000 / env.bytes_per_s(Party::Site(site))
+    })
 }
 
 fn is_a_lost_round(event: &Event) -> bool {

@@ -3,6 +3,7 @@
 use wardround_model::{Model, is_pooled};
 use wardround_protocol::Event;
 
+use super::retry::Eras;
 use super::{Finding, ensure};
 use crate::env::Env;
 
@@ -12,17 +13,13 @@ pub fn part(site: usize, round: u64) -> [f64; 2] {
 }
 
 pub fn check(env: &Env) -> Finding {
-    let (mut before, mut waived) = (None, Vec::new());
+    let mut eras = Eras::default();
     for event in env.history.events().filter(|_| env.plan.has_sums) {
-        if let Event::RetryAllowed { waiver, .. } = event {
-            waived.extend(&waiver.body.sites);
-        }
+        let before = eras.newest();
+        eras.note(event, env);
         let Event::Saved { round, version, hash, sites, .. } = event else { continue };
-        let (before, waived) = (before.replace(sites).unwrap_or(sites), std::mem::take(&mut waived));
-        let are_the_same = (before.iter().chain(sites.iter()))
-            .all(|site| before.contains(site) == sites.contains(site) || waived.contains(&site));
         ensure!(
-            are_the_same || env.plan.accepts_changing_sites,
+            before.may_follow_the_last_version(sites, env),
             "version {version} has other sites than the last, and no waiver names them"
         );
 

@@ -53,6 +53,7 @@ pub struct Env {
     /// Until then, trouble among the nodes excuses the lack of a verdict.
     pub nodes_unwell_until: Ms,
     pub intruder_is_at_work: bool,
+    pub operator_is_at_work: bool,
     pub network: Network,
     pub log: Log,
     pub history: History,
@@ -97,6 +98,7 @@ pub fn start(plan: Plan, folder: &Path) {
         nodes: plan.founders().map(|id| (id, Node::default())).collect(),
         sites: (0..plan.sites).map(|_| Site::default()).collect(),
         intruder_is_at_work: plan.has_intruder,
+        operator_is_at_work: plan.is_operated,
         plan,
         ailments: BTreeMap::new(),
         ambushes: Ambushes::default(),

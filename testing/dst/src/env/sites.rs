@@ -10,12 +10,16 @@ use wardround_secagg::Secrets;
 use super::studies::StudyNumber;
 use crate::plan::Lie;
 use crate::platform::disk::MemoryDisk;
+use crate::time::Ms;
 
 #[derive(Default)]
 pub struct Site {
     pub disk: MemoryDisk,
     /// How many of its agents have yet to see their study end.
     pub agents_at_work: usize,
+    pub has_seen_the_end: bool,
+    /// When a node last read a piece of one of its uploads, and the most bytes that one request has brought.
+    pub sending: (Ms, u64),
     pub spending: Spending,
     /// The update that it last trained in each round of each study.
     pub trained: BTreeMap<(StudyNumber, u64), Vec<f32>>,

@@ -23,7 +23,9 @@ pub async fn serve(mut router: Router, request: Request<Body>) -> Response<Body>
     let caller = request.extensions().get().and_then(Caller::membership).map(|member| member.name.clone());
     let (node, began, lines_before) = env::with(|env| (env.running, env.now, env.history.lines.len() as u64));
     let is_about_an_upload = [route::OFFER, route::UPLOAD].contains(&uri.path());
-    let request = if is_about_an_upload { request.map(|body| copied(body, &copy)) } else { request };
+    let sender = caller.as_ref().filter(|_| uri.path() == route::UPLOAD);
+    let sender = sender.and_then(|name| env::with(|env| env.cast.number_of(name)));
+    let request = if is_about_an_upload { request.map(|body| copied(body, &copy, sender)) } else { request };
     let Ok(response) = router.call(request).await;
     if !is_about_an_upload && response.status() != StatusCode::FORBIDDEN {
         return response;
@@ -64,10 +66,18 @@ pub async fn serve(mut router: Router, request: Request<Body>) -> Response<Body>
 }
 
 /// Keeps in `copy` what the handler reads of the body. It becomes `None` if the connection breaks.
-fn copied(body: Body, copy: &Arc<Mutex<Option<Vec<u8>>>>) -> Body {
+///
+/// `sender` is the site whose upload this is.
+fn copied(body: Body, copy: &Arc<Mutex<Option<Vec<u8>>>>, sender: Option<usize>) -> Body {
     let (read, broken) = (copy.clone(), copy.clone());
-    let pieces = body
-        .into_data_stream()
-        .inspect_ok(move |piece| read.lock().iter_mut().for_each(|it| it.extend(piece)));
+    let pieces = body.into_data_stream().inspect_ok(move |piece| {
+        let Some(read) = &mut *read.lock() else { return };
+        read.extend(piece);
+        if let Some(site) = sender {
+            env::with(|env| {
+                env.sites[site].sending = (env.now, env.sites[site].sending.1.max(read.len() as u64))
+            });
+        }
+    });
     Body::from_stream(pieces.inspect_err(move |_| *broken.lock() = None))
 }

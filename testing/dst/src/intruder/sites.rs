@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures::stream;
 use wardround_identity::{Digest, Kit, Signed, codec};
 use wardround_net::reqwest::{Body, Method};
+use wardround_protocol::numbering::step_of;
 use wardround_protocol::{Event, Refusal, SiteMessage, Stage, Upload, Withdrawal, WithdrawalCause, route};
 
 use super::Attempt;
@@ -71,13 +72,14 @@ pub(super) fn draw(env: &mut Env) -> Option<Attempt> {
     if (has_withdrawn || !is_invited) && env.chance(0.6) {
         return Some(unwanted(made_up));
     }
+    let far_ahead = round - step_of(round) + FAR_AHEAD;
     Some(match env.draw(0..15) {
         0 => offer("with another's signature", other.key.sign(made_up), &[Refusal::BadSignature]),
         1 => offer("of another's upload", anothers(made_up, &other), &[Refusal::WrongSender]),
         2 => {
             offer("for another study", sign(Upload { study: nonsense, ..made_up }), &[Refusal::WrongContext])
         }
-        3 => offer("far ahead", sign(Upload { round: FAR_AHEAD, ..made_up }), &[Refusal::WrongRound]),
+        3 => offer("far ahead", sign(Upload { round: far_ahead, ..made_up }), &[Refusal::WrongRound]),
         4 => offer("for another context", sign(Upload { context: nonsense, ..made_up }), &ANY_FOR_AN_UPLOAD),
         5 | 6 if is_over || !is_in_cohort => unwanted(made_up),
         7 | 8 if is_over => offer("again", sign(sent?), &[]),
@@ -85,12 +87,12 @@ pub(super) fn draw(env: &mut Env) -> Option<Attempt> {
         10 => request(
             "far ahead",
             Method::PUT,
-            &bytes_for(FAR_AHEAD),
+            &bytes_for(far_ahead),
             Vec::new().into(),
             &[Refusal::WrongRound],
         ),
         11 => {
-            let early = Withdrawal { study, round: FAR_AHEAD, cause: WithdrawalCause::TrainerFailed };
+            let early = Withdrawal { study, round: far_ahead, cause: WithdrawalCause::TrainerFailed };
             let body = codec::encode(&SiteMessage::Withdraw(early)).into();
             request("far ahead", Method::POST, route::MESSAGE, body, &[Refusal::WrongRound])
         }

@@ -27,6 +27,7 @@ const RESTART_AFTER: Ms = 5_000;
 pub fn start(site: usize) {
     let studies = env::with(|env| {
         env.sites[site].agents_at_work = env.studies().len();
+        env.sites[site].has_seen_the_end = false;
         env.studies()
     });
     studies.for_each(|study| start_agent(site, study));
@@ -42,7 +43,10 @@ fn start_agent(site: usize, study: StudyNumber) {
         let ending =
             agent.with_storage(storage_of(site)).map_links(|node| Tap { site, study, node }).run().await;
         env::with(|env| match ending {
-            Ok(()) => env.sites[site].agents_at_work -= 1,
+            Ok(()) => {
+                env.sites[site].agents_at_work -= 1;
+                env.sites[site].has_seen_the_end = true;
+            }
             Err(Stopped::ShutOut(_)) => env.ailments_mut(Party::Site(site)).down = env.now + RESTART_AFTER,
             Err(Stopped::Budget(BudgetError::LimitReached { .. })) => env.raise_limit(site),
             Err(Stopped::Disk(_)) if env.sites[site].disk.has_failed() => {}

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use wardround_model::Update;
+use wardround_protocol::numbering::step_of;
 use wardround_trainer::{Failure, Task, Trained, Trainer};
 
 use crate::env::studies::StudyNumber;
@@ -53,6 +54,6 @@ impl Trainer for RandomTrainer {
 
 /// Now and then one site is far out, which has it clipped or the bound learned again.
 fn update_size(base_version: u64, env: &mut Env) -> f32 {
-    let usual = env.cast.update_sizes[base_version as usize];
+    let usual = env.cast.update_sizes[step_of(base_version) as usize];
     if env.plan.drift && env.is_stormy() && env.chance(0.15) { (100.0 * usual).min(1.0) } else { usual }
 }

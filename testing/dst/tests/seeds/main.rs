@@ -4,6 +4,7 @@
 
 mod aggregators;
 mod noise;
+mod operated;
 mod planted;
 mod scoring;
 mod scripted;
@@ -27,6 +28,13 @@ fn seed_2756_which_once_stalled_keeps_every_promise() {
 #[test]
 fn seeds_that_once_stalled_beside_a_lost_disk_keep_every_promise() {
     let summary = runner(None).sweep([9_105_206, 9_303_351].into_iter(), 1);
+    assert!(summary.failures.is_empty(), "{summary}");
+}
+
+/// It no longer reaches the slow upload at which it failed. `scripted.rs` does.
+#[test]
+fn seed_601473_keeps_every_promise() {
+    let summary = runner(None).sweep(601_473..601_474, 1);
     assert!(summary.failures.is_empty(), "{summary}");
 }
 

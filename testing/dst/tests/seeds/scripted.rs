@@ -32,6 +32,11 @@ fn a_site_whose_upload_is_lost_at_both_ends_withdraws_and_the_study_goes_on() {
 }
 
 #[test]
+fn a_voided_upload_may_take_as_long_to_send_again_as_its_link_needs() {
+    assert_finishes_by(Script::SlowResend, "round: batch voided");
+}
+
+#[test]
 fn sites_that_lose_their_uploads_amid_random_storms_withdraw_and_every_promise_holds() {
     let summary =
         Runner { script: Some(Script::UploadsLostInCrashes), ..runner(None) }.sweep(0..40, threads());

@@ -61,7 +61,7 @@ impl Env {
         (slower * WINDOW_MS / 1_000).clamp(LEAST_WINDOW_BYTES, MOST_WINDOW_BYTES) as usize
     }
 
-    fn bytes_per_s(&self, party: Party) -> u64 {
+    pub fn bytes_per_s(&self, party: Party) -> u64 {
         let links = &self.plan.links;
         match party {
             Party::Site(number) => links.site_bytes_per_s[number % links.site_bytes_per_s.len()],

@@ -14,6 +14,7 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
+use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{
     ClientConfigKey, GetOptions, GetRange, MultipartUpload, ObjectStore, ObjectStoreExt, RetryConfig,
@@ -43,6 +44,11 @@ const MOST_PARTS: u64 = 10_000;
 const STALLED_BYTES_PER_S: usize = 16 << 10;
 /// How much faster than that a bucket must join a file's parts. It gets a second for each 64 MiB, or 17 minutes for 64 GiB.
 const JOINING_SPEEDUP: u64 = 4096;
+
+thread_local! {
+    /// The folders that the nodes of a deterministic simulation share. A real folder needs threads, which that has not.
+    static SIMULATED: Arc<InMemory> = Arc::default();
+}
 
 #[derive(Clone)]
 pub struct ArchiveStore {
@@ -76,6 +82,10 @@ impl ArchiveStore {
                 let (name, prefix) = address.split_once('/').unwrap_or((address, ""));
                 let s3 = s3.with_bucket_name(name);
                 (bucket(s3.clone(), RETRY_TIME)?, bucket(s3, PART_RETRY_TIME)?, Path::parse(prefix)?, None)
+            }
+            None if wardround_threads::is_simulated() => {
+                let store: Arc<dyn ObjectStore> = SIMULATED.with(Arc::clone);
+                (store.clone(), store, Path::parse(location)?, None)
             }
             None => {
                 let folder: Arc<dyn ObjectStore> =

@@ -3,14 +3,19 @@
 //!
 //! It also reads from the nodes, for the checkers. All of it goes through the real client.
 
+mod requests;
+mod upkeep;
+
 use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
-use wardround_client::{Client, Download, Error, Node};
+use wardround_client::{Error, Node};
 use wardround_identity::Digest;
 use wardround_protocol::{AuditQuery, ModelQuery, NewStudy, Operation, Stage, Steering};
 
+pub use self::requests::operate;
+use self::requests::{client, whole};
 use crate::cast::address;
 use crate::env::studies::{StudyNumber, about};
 use crate::env::{self, Phase, STEP};
@@ -21,16 +26,17 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 
 pub async fn run() {
     start_studies().await.expect("a new cluster takes its studies");
+    if env::with(|env| env.plan.starts_restored) {
+        upkeep::restore_the_cluster_and_go_back().await;
+    }
+    if env::with(|env| env.plan.is_operated) {
+        tokio::spawn(upkeep::act_during_the_storm());
+    }
     env::with(|env| env.phase = Phase::Storm { until: env.now + env.plan.storm.longest });
     tokio::join!(
         end_pauses_and_waits(),
         join_all(env::with(|env| env.studies()).map(ask_for_unsaved_versions))
     );
-}
-
-/// The operation may make no sense by the time it arrives, or never arrive.
-pub async fn operate(operation: Operation) {
-    _ = client().operate(&operation).await;
 }
 
 /// Gives the order again until the cluster takes it, since it is turned down while a node is down or another change is
@@ -43,6 +49,9 @@ pub async fn order(operation: Operation) {
 
 /// Fetches the audit log from every node of the cluster.
 pub async fn export_audit_logs() {
+    if env::with(|env| env.plan.is_operated) {
+        upkeep::fetch_every_version().await;
+    }
     let client = client();
     for id in env::with(|env| env.members()) {
         let node = client.nodes()[0].beside(address(id, true));
@@ -84,6 +93,7 @@ async fn end_pauses_and_waits() {
         if env::with(|env| env.log.study().is_some_and(|study| study.paused())) {
             operate(env::with(|env| env.cast.steer(Steering::Resume))).await;
         }
+        upkeep::go_on_if_stopped_early().await;
         for study in env::with(|env| env.studies()) {
             if let Some(waiver) = about(study, |env| env.needed_waiver()) {
                 operate(waiver).await;
@@ -113,16 +123,4 @@ async fn read_version(node: Node, study: StudyNumber, version: u64) -> Result<()
         env.history.study.downloads.push((version, Digest::of(&bytes), env.history.lines.len()))
     });
     Ok(())
-}
-
-async fn whole(mut download: Download) -> Result<Vec<u8>, Error> {
-    let mut bytes = Vec::new();
-    while let Some(piece) = download.next().await? {
-        bytes.extend(piece);
-    }
-    Ok(bytes)
-}
-
-fn client() -> Client {
-    env::with(|env| Client::new(&env.cast.operator_kit()))
 }
