@@ -175,6 +175,7 @@ def test_the_sites_still_refuse_a_model_whose_opened_sum_was_lost_with_the_clust
     scripted.operate("cluster backup backup")
     if way_back == "lagging_disk":
         wait_for(lambda: (scripted.ask_afresh(3, "status") or {}).get("paused"), "node 3 to have the study")
+        wait_for((scripted.folder / "data-3/models" / scripted.versions()[0]).exists, "its first model")
         scripted.end("node-3")
     scripted.advance(1)
     first = scripted.model(0)
