@@ -79,6 +79,21 @@ def test_an_exported_forest_knows_its_columns():
     assert xgboost.Booster(model_file="forest.json").feature_names == ["age", "pulse"]
 
 
+def test_a_forest_whose_names_xgboost_forbids_takes_plain_arrays_and_says_if_it_is_unfinished(caplog):
+    forest = trees.terms(["age", "lactate [mmol/L]"])["model"]
+    forest["cursor"][0], forest["base_score"][0] = 1, 0.5
+    trees.save_for_xgboost(forest, "forest.json")
+    assert len(xgboost.Booster(model_file="forest.json").predict(xgboost.DMatrix(X))) == len(X)
+    assert "has 1 of its 200 trees" in caplog.text
+
+
+def test_table_one_takes_a_structured_array():
+    sign(table_one.terms({"age": {"unit": "years", "range": [-9, 9]}}))
+    table_one.contribute(FRAME.to_records())
+    with pytest.raises(ValueError, match="needs the column `age`"):
+        table_one.contribute(FRAME[["pulse"]].to_records())
+
+
 @pytest.mark.parametrize("ends", [[0, 5, 30], [30, 0.5], [1, 1], ["0", "9"], [0, np.inf], 30, None])
 def test_a_range_is_checked_before_it_is_signed(ends):
     with pytest.raises(ValueError, match="the range of `lactate`"):

@@ -7,7 +7,7 @@ import xgboost
 
 import wardround
 from pooled import run
-from wardround.algorithms import table_one, trees
+from wardround.algorithms import _forest, table_one, trees
 
 SIZES = 1500, 400, 8
 
@@ -129,7 +129,7 @@ def test_trees_find_a_threshold_in_a_column_of_any_unit(seed, width, bins):
     forest, ours = grown(x, labels, trees.terms(width, trees=2, depth=3, bins=bins))
     assert_like_xgboost(ours, x, labels, depth=3)
     assert {"f1", "f5", f"f{largest}"} <= ours.get_score().keys()
-    for values, ranks in zip(np.float32(x.T), forest["edge_ranks"], strict=True):
+    for values, ranks in zip(np.float32(x.T), forest["edge_ranks"].view(np.int32), strict=True):
         edges = np.sign(ranks) * np.abs(ranks).view(np.float32)
         assert len(np.unique(edges)) < bins
         # No bin has over three times its share of the records, apart from those of one value.
@@ -144,6 +144,15 @@ def test_a_forest_that_is_too_large_to_be_copied_has_the_leaves_of_xgboost():
     _, ours = grown(x, labels, terms | {"rounds": int(terms["model"]["cursor"][2]) + 6})
     assert ours.num_boosted_rounds() == 1
     assert_like_xgboost(ours, x, labels, depth=4)
+
+
+def test_edges_that_are_too_many_to_be_copied_come_back_exactly():
+    random = np.random.default_rng(7)
+    x = np.tile(np.c_[random.normal(size=sum(SIZES)), random.integers(2015, 2024, sum(SIZES))], 550)
+    keys = trees.terms(x.shape[1], trees=1, depth=1, bins=256, nodes_per_round=2)
+    edges = _forest.edges(grown(x, x[:, 0] + x[:, 1] > 2019, keys)[0])
+    assert np.unique(edges[1::2]).tolist() == [year + 0.5 for year in range(2015, 2023)]
+    assert (np.diff(edges) >= 0).all() and (edges[::2] == edges[0]).all()
 
 
 def forest_of_0_4_0(count: int = 1, bins: int = 64) -> dict:

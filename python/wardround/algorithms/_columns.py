@@ -57,6 +57,10 @@ def in_signed_order(inputs: Any, task: wardround.Task, count: int) -> Floats:
     return rows
 
 
+def has_column(table: Any, name: str) -> bool:
+    return name in (_names_of(table) or table)
+
+
 def column(table: Any, name: str) -> Floats:
     """One column of a table, with NaN for what is missing."""
     try:

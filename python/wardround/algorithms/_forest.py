@@ -1,7 +1,8 @@
 """How a study's model holds a forest. A tree's root is its node 1, and node n has the children 2n and 2n + 1.
 
-Whole numbers always come back from a round exactly. Other tensors do so only up to 1 MiB in all, and are
-otherwise rounded relative to their largest change. So the values in one tensor must be of a like size.
+Whole numbers come back from a round exactly if float32 holds their steps. Other tensors do so only up to
+1 MiB in all, and are otherwise rounded relative to their largest change. So the values in one tensor must be
+of a like size.
 """
 
 from __future__ import annotations
@@ -9,6 +10,7 @@ from __future__ import annotations
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 import wardround
 
@@ -24,10 +26,10 @@ def terms(
     columns: int, names: wardround.Weights, trees: int, depth: int, bins: int, rounds_for_bins: int
 ) -> dict[str, Any]:
     """The first model, and the study's keys that keep it accurate."""
-    model = {
+    model: wardround.Weights = {
         # The tree that is growing, its first node that is not decided, and the rounds left to find the bins.
         "cursor": np.array([0, 1, rounds_for_bins], np.int32),
-        "edge_ranks": _bins.to_ranks(_bins.first_edges(columns, bins)).astype(np.int32),
+        "edge_ranks": _halves_of_ranks(_bins.first_edges(columns, bins)),
         # The same edges as plain numbers, for people. Those beyond 1e12 take several rounds to get there.
         "edges": np.zeros((columns, bins - 1), np.float32),
         "base_score": np.zeros(1, np.float32),
@@ -39,7 +41,7 @@ def terms(
         "leaves": np.zeros((trees, 2**depth, 3), np.float32),
         **names,
     }
-    limits = {"default": 1, "edge_ranks": 2**32, "edges": _LONGEST_STEP, "leaves": 1e10}
+    limits = {"default": 1, "edge_ranks": 2**16, "edges": _LONGEST_STEP, "leaves": 1e10}
     limits |= dict.fromkeys(("cursor", "column", "bin"), max(2**15, trees, 2**depth))
     if not _is_exact(model, "edges"):
         del model["edges"], limits["edges"]
@@ -63,12 +65,14 @@ def largest_value(forest: wardround.Weights) -> np.float32:
 
 
 def edges(forest: wardround.Weights) -> _bins.Edges:
-    return _bins.from_ranks(forest["edge_ranks"]) if "edge_ranks" in forest else forest["edges"].copy()
+    if "edge_ranks" not in forest:
+        return forest["edges"].copy()
+    return _bins.from_ranks(forest["edge_ranks"].astype("<i2").view("<i4"))
 
 
 def set_edges(forest: wardround.Weights, new: _bins.Edges) -> None:
     if "edge_ranks" in forest:
-        forest["edge_ranks"][:] = _bins.to_ranks(new)
+        forest["edge_ranks"][:] = _halves_of_ranks(new)
     if "edges" in forest:
         old, reach = forest["edges"].astype(np.float64), 0.99 * _LONGEST_STEP
         forest["edges"][:] = new.clip(old - reach, old + reach)
@@ -95,6 +99,11 @@ def weight(forest: wardround.Weights, tree: int, leaf: int) -> float:
 
 def gain(forest: wardround.Weights, tree: int, node: int) -> float:
     return float(forest["leaves"][tree, node, 2]) ** 8 if _has_gains(forest) else np.nan
+
+
+def _halves_of_ranks(numbers: _bins.Edges) -> NDArray[np.int16]:
+    """A whole rank's step could have more digits than float32 has."""
+    return np.ascontiguousarray(_bins.to_ranks(numbers), "<i4").view("<i2")
 
 
 def _has_gains(forest: wardround.Weights) -> bool:

@@ -129,7 +129,7 @@ def _current(model: wardround.Weights) -> wardround.Weights:
 
 def _within_range(name: str, column: Mapping[str, Any], values: Mapping[str, ArrayLike]) -> Floats:
     _check(name, column)
-    if name not in values:
+    if not _columns.has_column(values, name):
         raise ValueError(
             f"the study needs the column `{name}`; fill it with NaN if it is never measured here"
         )

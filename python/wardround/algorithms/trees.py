@@ -7,6 +7,7 @@ alike. The forest is the model.
 from __future__ import annotations
 
 import json
+import logging
 import math
 import os
 from collections.abc import Iterable
@@ -92,6 +93,13 @@ def save_for_xgboost(forest: wardround.Weights, path: str | os.PathLike[str]) ->
     """Writes a version's finished trees to a `.json` file, for `xgboost.Booster(model_file=path)`."""
     _forest.check(forest)
     count, edges = int(forest["cursor"][0]), _forest.edges(forest)
+    if count < len(forest["bin"]):
+        logging.getLogger("wardround").warning(
+            "this version has %d of its %d trees. If the study has ended, it needs more `rounds`",
+            count,
+            len(forest["bin"]),
+        )
+    names = _columns.names_in(forest) or []
     model = {
         "gbtree_model_param": {"num_parallel_tree": "1", "num_trees": str(count)},
         "tree_info": [0] * count,
@@ -99,7 +107,8 @@ def save_for_xgboost(forest: wardround.Weights, path: str | os.PathLike[str]) ->
     }
     learner = {
         "attributes": {},
-        "feature_names": _columns.names_in(forest) or [],
+        # XGBoost takes no table with such names, and no plain array for a model that has names.
+        "feature_names": [] if set("[]<") & set("".join(names)) else names,
         "gradient_booster": {"name": "gbtree", "model": model},
         "learner_model_param": {
             "base_score": str(forest["base_score"][0]),
