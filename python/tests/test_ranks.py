@@ -183,6 +183,10 @@ def test_ranks_that_did_not_train_together_send_no_update(model):
         agent.finish()
 
 
+NETWORK = "del sys.modules['torch.distributed']; import torch; net = torch.nn.Linear(1, 1)"
+NETWORK += "; net.register_buffer('max_val', torch.ones(1))"
+
+
 @pytest.mark.parametrize(
     ("mistake", "named"),
     [
@@ -190,12 +194,22 @@ def test_ranks_that_did_not_train_together_send_no_update(model):
         ("new['body'][7, 1] += rank", "body"),
         ("new['head'][0] = [1, 1, np.nan][rank]", "head"),
         ("new['norm.running_mean'] += rank", None),
+        (f"{NETWORK}; new['observer.max_val'] += rank", None),
+        (f"{NETWORK}; new['observer.max_val'] += rank; new['weight'] += rank", "weight"),
         ("new['body'] = np.nextafter(new['body'], new['body'] + rank)", None),
     ],
-    ids=["a small tensor", "one value", "not a number", "batch statistics", "rounding"],
+    ids=[
+        "a small tensor",
+        "one value",
+        "not a number",
+        "batch statistics",
+        "a buffer",
+        "a buffer and a weight",
+        "rounding",
+    ],
 )
 def test_ranks_must_agree_on_each_trained_tensor(model, mistake, named):
-    shapes = {"body": (60, 40), "head": 3, "norm.running_mean": 5000}
+    shapes = {"body": (60, 40), "head": 3, "norm.running_mean": 5000, "observer.max_val": 1, "weight": 1}
     wardround.save_model({name: np.ones(shape, np.float32) for name, shape in shapes.items()}, model)
     script = f"""
         for task in wardround.connect(samples=1, sharded=True):

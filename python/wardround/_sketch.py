@@ -6,7 +6,9 @@ Every step goes into a sum with a fixed random factor. So a difference shows eve
 from __future__ import annotations
 
 import functools
+import gc
 import math
+import sys
 from collections.abc import Mapping
 from typing import Any
 
@@ -46,6 +48,7 @@ def first_difference(first: Sketch | None, other: Sketch | None) -> str | None:
     """The name of a tensor that the ranks did not train together."""
     if first is None or other is None:
         return None
+    buffers: set[str] = set()
     for name in sorted(first.keys() | other.keys()):
         ours, theirs = (it.get(name, [0.0] * (1 + _SUMS)) for it in (first, other))
         if ours is None:
@@ -55,8 +58,25 @@ def first_difference(first: Sketch | None, other: Sketch | None) -> str | None:
             return name
         allowed = _TOLERANCE * math.hypot(*ours[1:]) + min(ours[0], theirs[0])
         if math.dist(ours[1:], theirs[1:]) > allowed:
-            return name
+            buffers = buffers or _buffer_names()
+            if name.rpartition(".")[2] not in buffers:
+                return name
     return None
+
+
+def _buffer_names() -> set[str]:
+    """What this process's PyTorch modules call their buffers, unless some call a parameter the same.
+
+    Each rank updates its buffers from its own batches, and DDP keeps those of rank 0. A `state_dict` does not
+    say which tensors they are, so this searches all objects for the modules.
+    """
+    torch = sys.modules.get("torch")
+    modules = [vars(it) for it in gc.get_objects() if issubclass(type(it), torch.nn.Module)] if torch else []
+    buffers, parameters = (
+        {name for module in modules for name in list(module.get(kind, {}).keys())}
+        for kind in ("_buffers", "_parameters")
+    )
+    return buffers - parameters
 
 
 def _of(model: Model, name: str, value: Any) -> list[float]:
