@@ -10,7 +10,7 @@ With exact counts, seven patients at one site showed exactly as the 1s of a 1/2 
 - The package sends the agent a column's `modes`: its values if it has at most two, or else the value of the majority.
 - A column of any two values is blurred as two counts.
 - The total of other whole numbers stays whole under the blur, so it has no denominator that names a site.
-- The two new counts travel in the upper halves of a mean's flags. So an upload has the same words as in 0.4.0, and a round that is open during the upgrade goes on. A site of 0.4.0 counts as having many unusual records.
+- The two new counts travel in the upper bits of a mean's flags. So an upload has the same words as in 0.4.0, and a round that is open during the upgrade goes on. A site of 0.4.0 counts as having many unusual records.
 
 A mean that is reported as one number has no values to count. The agent then takes the fewest records that could be behind it, if they are whole numbers next to the usual one, or are 0 and 100. Other codings in such a number are not found.
 That cannot be mended, because a mean of 98 over 50 records may be one 0 among the 100s, or 50 records of 98.

@@ -1,6 +1,6 @@
-# Two evaluations of one model can show one hospital's figures
+# Two evaluations of nearly the same model can show one hospital's figures
 
-**This bug is open** for a model that was saved again, or is evaluated in another cluster. It is fixed for one file in one cluster. It needs no lie, only a reader of both figures.
+**This bug is open** for a model that was changed slightly, or is evaluated in another cluster. It is fixed for the same values in one cluster. It needs no lie, only a reader of both figures.
 
 **How it showed.** [A review](attacking-sides-and-aggregators.md) had five real sites score a study's last version. A second study started from that version without one of them, and its first round evaluated the same model.
 Each audit line has the pooled loss and the number of records. Their difference gave the missing site's loss to six digits.
@@ -21,7 +21,11 @@ The record of opened sums already has each round's sites. So the ledger gains on
 
 A first form compared only the counted sites. An independent test of the clients (Z3) had one of twelve counted sites report a loss of NaN once, and got that site's loss exactly. Nobody knows which sites were silent, so the rule now takes the fewest sites in which the two figures can differ. Two rounds with the same sites and as many silent ones count as the same.
 
-**What is left.** The ledger knows a model by its file's hash, so other metadata or another order makes it another model. If one site is silent in one round and another in the next, the difference is of those two. The nodes see both sums in any case, and three or more rounds are not compared together. `audit verify` does not check the rule.
+An independent test of the core (Y3) gave one site a new key between two evaluations. Only its blurred number of records changed, which gave its loss. So each study now notes a short hash of each site's key, and the same sites' figures are hidden if one or two of them blur anew. The rule also holds for a step that is repeated after going back.
+
+A file that was saved again has another hash. So the node that starts a study compares its first model's values with the other studies' versions, and logs the hashes that match. That reads the model once more for each study of the same shapes.
+
+**What is left.** [No rule can recognize nearly equal models](bug-nearly-equal-models.md). A version with named sums is recognized only by its file. Release 0.4.0 noted no keys, and only a study's latest figures. If one site is silent in one round and another in the next, the difference is of those two. The nodes see both sums in any case, and three or more rounds are not compared together. `audit verify` does not check the rule.
 
 **The tests** are in [`test_subtracted_figures.py`](../python/tests/test_subtracted_figures.py), whose last is the expected failure, and in [the ledger's `figures_apart.rs`](../crates/core/ledger/tests/ledger/figures_apart.rs).
 

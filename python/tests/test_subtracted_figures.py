@@ -5,6 +5,7 @@ import shutil
 import pytest
 import safetensors.numpy
 
+import study
 from cluster import wait_for
 from known_issue import known_issue, promise
 from scripted import SMALL_STEPS
@@ -33,7 +34,7 @@ def test_a_step_is_not_repeated_without_two_shown_sites_and_one_other(scripted):
     assert refused.returncode != 0 and "could expose the update of s0, s1, s2" in refused.stderr
 
 
-def loss_of_a_site_that_the_next_study_lacks(scripted, metadata=None) -> tuple[float | None, float]:
+def loss_of_a_site_that_the_next_study_lacks(scripted, change=None) -> tuple[float | None, float]:
     """What a reader finds for that site's loss on a scored version, and the truth."""
     scripted.open(EVALUATES, samples=[100] * 5)
     assert scripted.sign(rounds=1, score_last=True, expected_training_s=600)
@@ -44,8 +45,9 @@ def loss_of_a_site_that_the_next_study_lacks(scripted, metadata=None) -> tuple[f
 
     scripted.sites.remove("s2")
     file = scripted.folder / "got.safetensors"
-    if metadata:
-        safetensors.numpy.save_file(last, file, metadata)
+    if change is not None:
+        last["w"][0] += change
+        safetensors.numpy.save_file(last, file, {"saved": "again"})
     assert scripted.sign(name="second", model=file.name, rounds=2, expected_training_s=600)
     scripted.operate("study start study.toml --charter charter.json")
     for site in scripted.sites:
@@ -63,7 +65,33 @@ def test_a_study_that_goes_on_from_a_scored_version_without_one_site_does_not_sh
     assert first["provenance"]["hidden"] == ["loss"] and second["loss"] > 0
 
 
+def test_a_sites_new_key_and_so_its_new_blur_do_not_show_its_loss(scripted):
+    scripted.open("task.evaluate(loss=1.1 + site**2 / 7, records=10_000)", samples=[100] * 4)
+    for number, name in enumerate(["first", "same", "rekeyed"]):
+        if name == "rekeyed":
+            shutil.rmtree(scripted.folder / "s3")
+            for file in "s3.request", "s3.admission":
+                (scripted.folder / file).unlink()
+            scripted.operate("roster revoke s3")
+            scripted.admit("s3", "--new-key s3")
+            scripted.operate("roster add s3.admission")
+        terms = {"name": name, "train": False, "rounds": 2, "invite": 4, "quorum": 4}
+        study.write(scripted.folder, terms | {"expected_training_s": 600})
+        scripted.run("study sign study.toml --root root --out charter.json")
+        scripted.operate("study start study.toml --charter charter.json")
+        scripted.start_agents(*scripted.sites, options=f"--study {name}")
+        wait_for(lambda: all(map(scripted.has_exited, scripted.sites)), "the agents to finish")
+        for site in scripted.sites:
+            shutil.rmtree(scripted.folder / f"{site}.state")
+        losses = [line["metrics"]["loss"] for line in scripted.audit("saved")[2 * number :]]
+        assert [it is None for it in losses] == [name == "rekeyed"] * 2
+
+
+def test_a_model_that_was_saved_again_with_other_metadata_does_not_show_a_missing_sites_loss(scripted):
+    assert loss_of_a_site_that_the_next_study_lacks(scripted, change=0)[0] is None
+
+
 @known_issue("figures-of-one-model")
-def test_nor_does_one_whose_model_was_saved_again_with_other_metadata(scripted):
-    found, truth = loss_of_a_site_that_the_next_study_lacks(scripted, {"saved": "again"})
+def test_nor_does_one_in_which_a_value_was_changed(scripted):
+    found, truth = loss_of_a_site_that_the_next_study_lacks(scripted, change=1e-7)
     promise(found != pytest.approx(truth), f"the loss at s2 is {found}")

@@ -15,24 +15,36 @@ use crate::{Decision, Roster, Round, Studies, Study};
 
 impl Studies {
     /// Hides those figures of a round's last decision from which an earlier round's could be subtracted.
-    pub(crate) fn hide_figures_that_subtract(&self, study: Digest, decision: &mut Decision, roster: &Roster) {
+    pub(crate) fn hide_figures_that_subtract(
+        &mut self,
+        study: Digest,
+        decision: &mut Decision,
+        roster: &Roster,
+    ) {
         let metrics = match decision {
             Decision::Save(new) => new.metrics.as_mut(),
             Decision::Score(metrics) => metrics.as_mut(),
             _ => None,
         };
-        let Some((metrics, study)) = metrics.zip(self.get(study)) else { return };
+        let Some((metrics, own)) = metrics.zip(self.get_mut(study)) else { return };
+        own.note_blur_keys(roster);
+        let study = self.get(study).expect("it was there a moment ago");
         let counted =
             BTreeSet::from_iter(study.round().and_then(Round::unmaskable_sites).into_iter().flatten());
         let mut figures =
             Vec::from_iter(metrics.shown().filter_map(|it| Some((it.clone(), metrics.silent_sites(it)?))));
         for other in self.iter().filter(|other| must_differ(study, other)) {
             // A study that trains nothing may have thousands of rounds in a row with the same sites.
-            let mut last = None;
-            for earlier in other.evaluations_of(study.newest().hash) {
-                if other.digest == study.digest && earlier.is_of_newest_step {
-                    continue;
-                }
+            let (mut last, mut new_blurs) = (None, None);
+            let is_saved_again = |study: &Study, model, original| {
+                model == study.charter.body.first_model
+                    && self.comparisons.began_with_values_of(study.digest, original)
+            };
+            let ours = study.newest().hash;
+            let is_ours = |theirs| {
+                theirs == ours || is_saved_again(study, ours, theirs) || is_saved_again(other, theirs, ours)
+            };
+            for earlier in other.evaluations_of(is_ours) {
                 let own_sites = match last {
                     Some((sites, known)) if sites == earlier.sites => known,
                     _ => own_sites(
@@ -42,9 +54,18 @@ impl Studies {
                     ),
                 };
                 last = Some((earlier.sites, own_sites));
+                let reblurred = (new_blurs.get_or_insert_with(|| other.new_blurs(roster)).iter())
+                    .filter(|&&(site, since)| earlier.version < since && earlier.sites.contains(site))
+                    .count() as u32;
+                // The same sites' figures then differ only by those few sites' records.
+                let has_few_new_blurs = !study.charter.body.metrics.exact
+                    && own_sites == [0; 2]
+                    && (1..Metrics::LEAST_SITES).contains(&reblurred);
                 let subtracts = |(name, ours): &mut (String, u32)| {
                     let theirs = other.silent_sites(name, earlier.version);
-                    theirs.is_some_and(|theirs| may_differ_in_few_sites(own_sites, [*ours, theirs]))
+                    theirs.is_some_and(|theirs| {
+                        has_few_new_blurs || may_differ_in_few_sites(own_sites, [*ours, theirs])
+                    })
                 };
                 figures.extract_if(.., subtracts).for_each(|(name, _)| metrics.hide(&name));
             }

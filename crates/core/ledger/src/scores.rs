@@ -18,7 +18,7 @@ pub(crate) struct Scores {
     patience: Patience,
     /// The last version that a scoring round has evaluated.
     scored: Option<u64>,
-    shown: Since9<ShownFigures>,
+    pub shown: Since9<ShownFigures>,
     /// Every figure with its version, so that the best of those that are kept can be found when a study goes back.
     figures: Since9<Vec<(u64, f64)>>,
     panel: Since9<Panel>,

@@ -3,29 +3,57 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use wardround_identity::Digest;
 use wardround_model::Metrics;
 
-/// For each figure's name, the versions at which its number of [silent sites](Metrics::silent_sites) has changed. That
-/// number is `None` while the figure is not shown.
+use crate::Roster;
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct ShownFigures(BTreeMap<String, Vec<(u64, Option<u32>)>>);
+pub(crate) struct ShownFigures {
+    /// Each figure's number of [silent sites](Metrics::silent_sites), which is `None` while the figure is not shown.
+    silent: BTreeMap<String, Changes<Option<u32>>>,
+    /// The hash of each site's key, cut short, by its enrolment number. The blur of its counts follows from that key.
+    keys: BTreeMap<u32, Changes<[u8; 8]>>,
+}
+
+/// The versions at which something has changed, each with the new value.
+type Changes<T> = Vec<(u64, T)>;
 
 impl ShownFigures {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.silent.is_empty()
     }
 
     pub fn silent_sites(&self, name: &str, version: u64) -> Option<u32> {
-        let changes = self.0.get(name)?;
-        changes[..changes.partition_point(|&(since, _)| since <= version)].last()?.1
+        value_at(self.silent.get(name)?, version)?
+    }
+
+    /// Notes the keys with which the sites have evaluated this version.
+    pub fn note_keys(&mut self, version: u64, roster: &Roster) {
+        for (site, key) in keys(roster) {
+            let changes = self.keys.entry(site).or_default();
+            if changes.last().is_none_or(|&(_, last)| last != key) {
+                changes.push((version, key));
+            }
+        }
+    }
+
+    /// Each site that has had another key than it has now, with the first version that it may have evaluated under this one.
+    pub fn new_keys(&self, roster: &Roster) -> Vec<(u32, u64)> {
+        let since = |(site, key)| match self.keys.get(&site)?[..] {
+            [.., (_, last)] if last != key => Some((site, u64::MAX)),
+            [.., _, (since, _)] => Some((site, since)),
+            _ => None,
+        };
+        keys(roster).filter_map(since).collect()
     }
 
     /// `is_again` says that this version has had figures before, which stay in the audit log.
     pub fn note(&mut self, version: u64, metrics: Option<&Metrics>, is_again: bool) {
         for name in metrics.into_iter().flat_map(Metrics::shown) {
-            self.0.entry(name.clone()).or_default();
+            self.silent.entry(name.clone()).or_default();
         }
-        for (name, changes) in &mut self.0 {
+        for (name, changes) in &mut self.silent {
             let (before, now) =
                 (changes.last().and_then(|it| it.1), metrics.and_then(|it| it.silent_sites(name)));
             if now != before && (now.is_some() || !is_again) {
@@ -33,4 +61,15 @@ impl ShownFigures {
             }
         }
     }
+}
+
+fn value_at<T: Copy>(changes: &Changes<T>, version: u64) -> Option<T> {
+    changes[..changes.partition_point(|&(since, _)| since <= version)].last().map(|&(_, value)| value)
+}
+
+fn keys(roster: &Roster) -> impl Iterator<Item = (u32, [u8; 8])> {
+    roster.sites().map(|(_, site)| {
+        let hash = Digest::of_value("wardround site key v1", &site.membership.body.key);
+        (site.number, *hash.as_bytes().first_chunk().expect("a digest has 32 bytes"))
+    })
 }

@@ -51,8 +51,7 @@ pub async fn start(
     let is_new = call.log.ledger().studies().named(&charter.body.name).is_none();
     if is_new {
         check_further_run(&call, &charter.body)?;
-        let opened = std::future::ready(Ok(model.as_model()));
-        heartbeats.during(same_model::check(&call, &files, &charter.body, opened)).await?;
+        heartbeats.during(same_model::check_first(&call, &files, &charter.body, model.as_model())).await?;
     }
     let (label, content) = heartbeats.during(model.keep(charter.body.digest(), 1)).await?;
     let storing_nodes =

@@ -5,11 +5,12 @@
 //! and cannot be guessed, so the versions of a study that has those are read as well.
 
 use std::fmt::Display;
+use std::future::ready;
 
 use wardround_identity::{Digest, Name};
 use wardround_ledger::{Command, Rejection, Versions};
 use wardround_net::blocking;
-use wardround_protocol::{Charter, Steering};
+use wardround_protocol::{Charter, Risk, Steering};
 
 use super::call::Call;
 use super::failure::{Failure, Reply};
@@ -38,26 +39,58 @@ pub async fn check_act(
         .map(|it| (it.charter.body.clone(), it.model_taken_up_by(act)));
     match study {
         Some((charter, Some(hash))) => {
-            heartbeats.during(check(call, files, &charter, open(files, hash))).await
+            heartbeats.during(check(call, files, &charter, open(files, hash), ready(Vec::new()))).await
         }
         _ => Ok(()),
     }
 }
 
+/// Checks a new study's first model.
+pub async fn check_first(call: &Call, files: &Files, charter: &Charter, model: ModelFile) -> Reply<()> {
+    check(call, files, charter, ready(Ok(model.clone())), same_values(call, files, charter, &model)).await
+}
+
+/// The versions of other studies that have this model's values in another file, so that the ledger can keep their figures
+/// apart too. A study whose models cannot be read is passed over, and holds up no evaluation.
+async fn same_values(call: &Call, files: &Files, charter: &Charter, ours: &ModelFile) -> Vec<Digest> {
+    let has_figures = |it: &Charter| it.privacy.is_none() && !it.accepts(Risk::SameModel);
+    let studies = Vec::from_iter(
+        (call.log.ledger().studies().iter())
+            .filter(|study| {
+                has_figures(charter) && has_figures(&study.charter.body) && !study.versions().is_erased()
+            })
+            .filter_map(|study| Some((study.name().clone(), *latest_kept(study.versions()).first()?))),
+    );
+    let mut found = Vec::new();
+    for (other, newest) in studies {
+        let (Ok(mut theirs), mut ours) = (files.model_file(newest).await, ours.clone()) else { continue };
+        let Ok(Some(hash)) = blocking(move || hash_with_values(&mut theirs, &mut ours)).await else {
+            continue;
+        };
+        let ledger = call.log.ledger();
+        let is_a_version =
+            ledger.studies().named(&other).is_some_and(|it| it.versions().iter().any(|it| it.hash == hash));
+        found.extend((is_a_version && hash != charter.first_model).then_some(hash));
+    }
+    found
+}
+
 /// Checks that the study of this charter may train on a model, which is opened only if there is one to compare it with.
 /// The ledger is told how many studies that check has seen, since another may be starting at this moment.
-pub async fn check(
+async fn check(
     call: &Call,
     files: &Files,
     charter: &Charter,
     model: impl Future<Output = Reply<ModelFile>>,
+    same_values: impl Future<Output = Vec<Digest>>,
 ) -> Reply<()> {
     let take_ups = call.log.ledger().studies().take_ups();
     let others = others(call, charter);
     if !others.is_empty() {
         compare(call, files, others, model.await?).await?;
     }
-    call.log.propose(Command::Compared { study: charter.digest(), take_ups }).await?;
+    let same_values = same_values.await;
+    call.log.propose(Command::Compared { study: charter.digest(), take_ups, same_values }).await?;
     Ok(())
 }
 
@@ -111,17 +144,18 @@ async fn is_among(files: &Files, versions: Vec<Digest>, ours: &ModelFile) -> Rep
 /// Each study that must have other models, with the hashes of its latest versions that the nodes keep. If all were deleted,
 /// only the sites can still compare values, and the ledger compares hashes.
 fn others(call: &Call, charter: &Charter) -> Vec<(Name, Vec<Digest>)> {
-    let kept = |versions: &Versions| {
-        let kept = versions.iter().rev().filter(|version| versions.is_on_nodes(version.number));
-        kept.map(|version| version.hash).take(MOST_VERSIONS_TRIED).collect()
-    };
     let ledger = call.log.ledger();
     ledger
         .studies()
         .kept_apart_from(charter)
         .filter(|study| !study.versions().is_erased())
-        .map(|study| (study.name().clone(), kept(study.versions())))
+        .map(|study| (study.name().clone(), latest_kept(study.versions())))
         .collect()
+}
+
+fn latest_kept(versions: &Versions) -> Vec<Digest> {
+    let kept = versions.iter().rev().filter(|version| versions.is_on_nodes(version.number));
+    kept.map(|version| version.hash).take(MOST_VERSIONS_TRIED).collect()
 }
 
 /// Any version has the study's header, so the loss of its newest holds up no other study.

@@ -30,6 +30,17 @@ fn a_site_that_is_counted_but_has_not_reported_is_missing_from_the_figure() {
     assert_eq!(shown, [true, false, true, false, true]);
 }
 
+#[test]
+fn so_it_is_when_the_same_sites_repeat_a_step_after_going_back() {
+    for silent in [0, 1] {
+        let mut rig = for_many_rounds(Rig::sized(12, 6));
+        assert!(shows_its_loss(&mut rig, 0..12));
+        crate::retries::restore(&mut rig, 0);
+        rig.steer(Steering::AllowRetry(rig.waiver(&[])));
+        assert_eq!(shows_its_loss_without(&mut rig, 0..12, silent), silent == 0);
+    }
+}
+
 fn for_many_rounds(mut rig: Rig) -> Rig {
     rig.steer(Steering::Amend(Settings { rounds: 9, ..rig.ledger.study().unwrap().settings().clone() }));
     rig

@@ -68,7 +68,7 @@ fn a_study_does_not_start_on_a_comparison_that_has_missed_another_start() {
     });
     let compare = |rig: &mut Rig, study| {
         let take_ups = rig.ledger.studies().take_ups();
-        rig.apply(Command::Compared { study, take_ups });
+        rig.apply(Command::Compared { study, take_ups, same_values: Vec::new() });
     };
     compare(&mut rig, second.0);
     compare(&mut rig, third.0);
