@@ -8,4 +8,7 @@
 A proven range for each figure would only limit the lie. Neighbouring versions differ by far less than one site's share of any range that honest sites need, so a site could still pick among them.
 A median over the sites would need each site's own figure. The study could pause when its patience runs out, as it does at a target, but every honest study would then wait for an operator, and the best version would still be false.
 
+No check of any kind can work. A site can put false records into its own database, and then evaluate them honestly with the unchanged programs. All that it sends is then what an honest hospital with those records would send, and for that hospital the pooled mean would be the right answer.
+A rule that is right for the honest one is therefore wrong for the liar. Only a figure other than the pooled mean, such as a median over sites, limits one site's say.
+
 **The test** is the last in [`test_open_steps.py`](../python/tests/test_open_steps.py).
