@@ -74,6 +74,8 @@ pub(crate) struct Answer {
     pub farewells: BTreeMap<NodeId, Farewell>,
     /// Whether `caught_up` rests only on a witness or a farewell. The voter is still at the gate, where that may yet prove void.
     pub is_unconfirmed: bool,
+    /// Whether that also rests on the answer of the peer with which the voter left its farewell.
+    pub needs_its_holder: bool,
 }
 
 /// What a voter that has stopped cleanly tells one peer: the disk that it leaves behind.

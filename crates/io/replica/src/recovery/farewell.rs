@@ -30,12 +30,15 @@ pub(crate) async fn say(config: &Config, link: &Link, store: &LogStore) -> io::R
     ask(config, link, peer, &Request::Farewell(config.id, farewell)).await.map(drop)
 }
 
-/// Returns the peer, if it answers and has caught up.
+/// Returns the peer, if it answers and has caught up. One whose own claim still needs another node will not do, since
+/// that node may be this one, and each would then wait for the other.
 async fn ask(config: &Config, link: &Link, peer: NodeId, request: &Request) -> io::Result<NodeId> {
     let mut trouble = wire::mismatched();
     for _ in 0..ATTEMPTS {
         match link.call(peer, request, config.timers.probe_timeout()).await {
-            Ok((_, Reply::Probed(answer))) if answer.caught_up => return Ok(peer),
+            Ok((_, Reply::Probed(answer))) if answer.caught_up && !answer.needs_its_holder => {
+                return Ok(peer);
+            }
             Ok(_) => return Err(io::Error::other(format!("node {peer} is recovering"))),
             Err(error) => trouble = error,
         }

@@ -191,6 +191,7 @@ mod tests {
             members,
             farewells: BTreeMap::new(),
             is_unconfirmed: false,
+            needs_its_holder: false,
         }
     }
 

@@ -4,7 +4,7 @@ use std::fs;
 
 use wardround_replica::NodeId;
 
-use crate::rig::Cluster;
+use crate::rig::{A_WHILE, Cluster};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn with_a_minority_gone_the_others_may_crash_one_by_one_or_all_at_once() {
@@ -56,6 +56,27 @@ async fn with_one_of_five_gone_three_others_may_stop_cleanly_and_start_together(
         cluster.commit(1, 1).await;
         cluster.agree().await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_clean_restarts_without_a_majority_leave_no_farewells_that_wait_for_each_other() {
+    let cluster = Cluster::running(5).await;
+    for id in [5, 4, 3] {
+        cluster.kill(id).await;
+    }
+    // Node 1's probes are then slow, so it still counts on node 2's answer while that node stops.
+    cluster.network.lose_messages();
+    cluster.network.cut(&[1], &[3, 4, 5]);
+    for id in [1, 2] {
+        cluster.stop_anyhow(id).await;
+        tokio::time::sleep(A_WHILE).await;
+        cluster.start(id);
+        tokio::time::sleep(A_WHILE).await;
+    }
+    cluster.network.heal();
+    (3..=4).for_each(|id| cluster.start(id));
+    cluster.commit(1, 1).await;
+    cluster.agree().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

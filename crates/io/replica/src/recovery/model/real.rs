@@ -90,6 +90,7 @@ impl Cluster {
             position: disk.position(),
             caught_up: matches!(answered, Answered::Witnessed | Answered::CaughtUp),
             is_unconfirmed: answered == Answered::Witnessed,
+            needs_its_holder: false,
             is_damaged: false,
             members: Members {
                 electorates: vec![self.ids().map(NodeId::from).collect()],
@@ -145,6 +146,7 @@ impl Voter {
                 position: Position::default(),
                 caught_up: matches!(peer.answer, Answered::Witnessed | Answered::CaughtUp),
                 is_unconfirmed: false,
+                needs_its_holder: false,
                 is_damaged: false,
                 members: Members::default(),
                 farewells: farewell.filter(|_| peer.farewell.is_shown).into_iter().collect(),
