@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use wardround_identity::Name;
 use wardround_ledger::{Command, Outcome, Refused};
 use wardround_planted::{Bug, is_planted};
@@ -21,6 +21,12 @@ use crate::log::Log;
 
 /// Callers choose the round that they name. Past this many lines, it is left out so that requests can share one.
 const WAITING_LINES: usize = 8;
+/// How many lines a member may add at its own pace, before it is slowed to a stranger's.
+const MEMBERS_CREDIT: u32 = 4096;
+/// How much of that each new round gives back, since an honest site can be refused in every round.
+const CREDIT_PER_ROUND: u32 = 16;
+/// How often a caller that must wait looks whether a new round has shortened that.
+const LOOK_AGAIN: Duration = Duration::from_secs(1);
 
 pub struct Refusals {
     log: Arc<Log>,
@@ -30,8 +36,8 @@ pub struct Refusals {
     messages: Mutex<BTreeMap<Name, Allowance>>,
 }
 
-/// How fast a caller may add lines. A member that floods the log can be revoked, but nothing more can be done about the
-/// others. So their pace is one that a disk can bear for years: about 70 kB a day.
+/// How fast a caller may add lines. A member should hear its verdicts at once, for as long as its credit lasts. The
+/// others' pace is one that a disk can bear for years: about 70 kB a day.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 enum Pace {
     #[default]
@@ -58,6 +64,10 @@ struct Allowance {
     pace: Pace,
     /// The time by which the lines written so far will have been paid for.
     paid_until: Instant,
+    /// The same at a stranger's pace, less what new rounds have given back.
+    slowly_paid_until: Instant,
+    /// How many rounds the cluster had begun when that was last given back.
+    rounds: u64,
 }
 
 impl Refusals {
@@ -73,9 +83,11 @@ impl Refusals {
         reason: Refusal,
     ) -> Option<u64> {
         let (pace, patience) = (Pace::of(reason), 2 * self.log.timing.silence());
+        let rounds = self.rounds();
         let mut seq = {
             let mut queues = self.queues.lock();
             let queue = queues.entry((caller.clone(), pace)).or_insert_with(|| Queue::new(pace));
+            queue.allowance.note_rounds(rounds);
             if !mem::replace(&mut queue.is_draining, true) {
                 tokio::spawn(self.clone().drain(caller, pace));
             }
@@ -97,9 +109,10 @@ impl Refusals {
         proposal: impl Future<Output = Result<Outcome, E>> + Send + 'static,
     ) -> Result<Outcome, E> {
         loop {
-            let paid = self.messages.lock().entry(sender.clone()).or_default().pay_now();
+            let rounds = self.rounds();
+            let paid = self.messages.lock().entry(sender.clone()).or_default().pay_now(rounds);
             let Err(next_turn) = paid else { break };
-            sleep_until(next_turn).await;
+            sleep_until(next_turn.min(Instant::now() + LOOK_AGAIN)).await;
         }
         let this = self.clone();
         let proposing = tokio::spawn(async move {
@@ -118,7 +131,8 @@ impl Refusals {
 
     async fn drain(self: Arc<Self>, caller: Option<Name>, pace: Pace) {
         loop {
-            let (waiting, next_turn) = self.queues.lock().entry((caller.clone(), pace)).or_default().take();
+            let (waiting, mut next_turn) =
+                self.queues.lock().entry((caller.clone(), pace)).or_default().take();
             if waiting.is_empty() {
                 return;
             }
@@ -135,8 +149,21 @@ impl Refusals {
                     .zip(waiting.values())
                     .for_each(|(seq, waiting)| _ = waiting.seq.send_replace(Some(seq)));
             }
+            while pace == Pace::Member && next_turn > Instant::now() + LOOK_AGAIN {
+                sleep(LOOK_AGAIN).await;
+                let rounds = self.rounds();
+                let mut queues = self.queues.lock();
+                let allowance = &mut queues.entry((caller.clone(), pace)).or_default().allowance;
+                allowance.note_rounds(rounds);
+                next_turn = allowance.next_turn();
+            }
             sleep_until(next_turn).await;
         }
+    }
+
+    /// A count that grows with each round that any study begins.
+    fn rounds(&self) -> u64 {
+        self.log.ledger().studies().iter().map(|study| study.cursor().round).fold(0, u64::saturating_add)
     }
 }
 
@@ -194,17 +221,25 @@ impl Queue {
 
 impl Allowance {
     fn next_turn(&self) -> Instant {
-        let now = Instant::now();
-        now + (self.paid_until - now).saturating_sub(self.pace.burst())
+        Instant::now() + self.wait()
+    }
+
+    fn wait(&self) -> Duration {
+        let (now, credit) = (Instant::now(), MEMBERS_CREDIT * Pace::Stranger.per_line());
+        let for_its_pace = (self.paid_until - now).saturating_sub(self.pace.burst());
+        for_its_pace.max((self.slowly_paid_until - now).saturating_sub(credit))
     }
 
     fn pay(&mut self, lines: usize) {
-        self.paid_until = self.paid_until.max(Instant::now()) + self.pace.per_line() * lines as u32;
+        let (now, lines) = (Instant::now(), lines as u32);
+        self.paid_until = self.paid_until.max(now) + self.pace.per_line() * lines;
+        self.slowly_paid_until = self.slowly_paid_until.max(now) + Pace::Stranger.per_line() * lines;
     }
 
     /// Pays for one line, or says when to try again.
-    fn pay_now(&mut self) -> Result<(), Instant> {
-        if self.paid_until - Instant::now() > self.pace.burst() {
+    fn pay_now(&mut self, rounds: u64) -> Result<(), Instant> {
+        self.note_rounds(rounds);
+        if !self.wait().is_zero() {
             return Err(self.next_turn());
         }
         self.pay(1);
@@ -213,12 +248,26 @@ impl Allowance {
 
     fn repay(&mut self) {
         self.paid_until = self.paid_until.checked_sub(self.pace.per_line()).unwrap_or(self.paid_until);
+        self.give_credit(1);
+    }
+
+    fn note_rounds(&mut self, rounds: u64) {
+        let new = rounds.saturating_sub(self.rounds).min(MEMBERS_CREDIT.into());
+        self.rounds = self.rounds.max(rounds);
+        self.give_credit(new as u32 * CREDIT_PER_ROUND);
+    }
+
+    fn give_credit(&mut self, lines: u32) {
+        let now = Instant::now();
+        let debt = self.slowly_paid_until - now;
+        self.slowly_paid_until = now + debt.saturating_sub(Pace::Stranger.per_line() * lines);
     }
 }
 
 impl Default for Allowance {
     fn default() -> Self {
-        Self { pace: Pace::default(), paid_until: Instant::now() }
+        let now = Instant::now();
+        Self { pace: Pace::default(), paid_until: now, slowly_paid_until: now, rounds: 0 }
     }
 }
 
@@ -257,7 +306,6 @@ mod tests {
 
     /// A line has over 200 bytes, and every node keeps it for good.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "known issue: member-fills-the-log")]
     async fn a_day_of_forbidden_requests_by_a_member_adds_few_lines() {
         let reason = Refusal::Forbidden;
         let (mut queue, began, mut lines) = (Queue::new(Pace::of(reason)), Instant::now(), 0);
@@ -267,6 +315,18 @@ mod tests {
             lines += written.len();
             sleep_until(next_turn).await;
         }
-        assert!(lines < 10_000, "known issue: member-fills-the-log: it added {lines}");
+        assert!(lines < 10_000, "it added {lines}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_site_that_is_refused_in_every_round_never_waits_even_after_a_flood() {
+        let mut allowance = Allowance::default();
+        while allowance.pay_now(0).is_ok() {
+            sleep(Pace::Member.per_line()).await;
+        }
+        for round in 1..100_000 {
+            assert_eq!([allowance.pay_now(round), allowance.pay_now(round)], [Ok(()); 2], "round {round}");
+            sleep(Duration::from_secs(1)).await;
+        }
     }
 }
