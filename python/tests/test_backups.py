@@ -3,11 +3,12 @@
 import contextlib
 import os
 import shutil
+import signal
 from collections.abc import Iterator
 
 import pytest
 
-from alliance import NODES, command
+from alliance import NODES, command, free_port
 from cluster import TIMEOUT_S, wait_for
 from mishaps import UNPRIVILEGED, Mishaps, damage_contents, flip_a_bit
 
@@ -148,3 +149,28 @@ def test_a_backup_needs_no_right_to_write_the_lock_files_of_an_earlier_one(misha
     for lock in (mishaps.folder / "backup").glob(".*"):
         lock.chmod(0o444)
     mishaps.attempt("cluster backup backup --kit operator --timeout 300s", check=True, under=UNPRIVILEGED)
+
+
+def test_agents_that_run_through_a_restore_keep_the_addresses_that_they_have_learned(mishaps):
+    def knows(kit: str, url: str) -> bool:
+        return url in (mishaps.folder / kit / "cluster.toml").read_text()
+
+    mishaps.begin()
+    kits = ["a", "b", "c", *(f"node-{node}" for node in NODES)]
+    for node in NODES:
+        address = f"127.0.0.1:{free_port()}"
+        mishaps.operate(f"cluster move {node} https://{address}")
+        mishaps.end(f"node-{node}", by=signal.SIGTERM)
+        mishaps.start_node(node, f"--listen {address}")
+        wait_for(lambda address=address: all(knows(kit, address) for kit in kits), "the move")
+        mishaps.operate("cluster wait")
+        mishaps.operate("cluster list")
+    mishaps.operate("cluster backup backup")
+    mishaps.restore()
+    mishaps.waive()
+    mishaps.advance(1)
+    for node in NODES:
+        mishaps.end(f"node-{node}")
+        mishaps.advance(1)
+        mishaps.start_node(node)
+        mishaps.operate("cluster wait")

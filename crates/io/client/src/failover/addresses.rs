@@ -23,6 +23,8 @@ pub struct Addresses<L> {
 
 struct Book {
     revision: u64,
+    /// The nodes as of that revision. A restored cluster names no address of a node that has not moved since.
+    nodes: Vec<NodeAddress>,
     indexes: BTreeMap<(u64, String), usize>,
     /// The indexes of the nodes that do not vote.
     aggregators: BTreeSet<usize>,
@@ -33,11 +35,8 @@ impl<L: Link> Addresses<L> {
     pub fn new(kit: Kit, links: Vec<L>) -> Self {
         let indexes = kit.nodes.iter().map(|node| (node.id, node.url.clone())).zip(0..).collect();
         let aggregators = (0..kit.nodes.len()).filter(|&node| !kit.nodes[node].voter).collect();
-        Self {
-            kit,
-            links: links.into_iter().collect(),
-            book: Mutex::new(Book { revision: 0, indexes, aggregators }),
-        }
+        let book = Mutex::new(Book { revision: 0, nodes: kit.nodes.clone(), indexes, aggregators });
+        Self { kit, links: links.into_iter().collect(), book }
     }
 
     pub fn map_links(self, change: impl FnMut(L) -> L) -> Self {
@@ -92,12 +91,12 @@ impl<L: Link> Addresses<L> {
     /// `None` if the cluster configuration is old, or of no use.
     pub fn link_up(&self, cluster_config: &ClusterConfig) -> Option<Vec<usize>> {
         let mut book = self.book.lock();
-        let nodes = cluster_config.update(&self.kit.nodes);
+        let nodes = cluster_config.update(&book.nodes);
         let fits = self.links.count() + nodes.len() <= MOST_LINKS && NodeAddress::check_all(&nodes).is_ok();
         if cluster_config.revision <= book.revision || !fits {
             return None;
         }
-        book.revision = cluster_config.revision;
+        (book.revision, book.nodes) = (cluster_config.revision, nodes.clone());
         let index = |node: NodeAddress| {
             let (key, votes) = ((node.id, node.url.clone()), node.voter);
             if !book.indexes.contains_key(&key) {
