@@ -25,7 +25,7 @@ pub struct Waiting {
 impl Waiting {
     /// Asks every node. Call it only when there is no leader, since a node may also wait because it alone is cut off.
     pub async fn find(client: &Client) -> Option<Self> {
-        let answers = ask_all(client).await;
+        let (answers, of_other_releases) = tokio::join!(ask_all(client), nodes_of_other_releases(client));
         let lost = Self::for_lost_files(&answers);
         let (mut restarted, mut silent) = (BTreeSet::new(), BTreeSet::new());
         let (mut mismatch, mut kits_ahead, mut kits_unsure) = (None, BTreeSet::new(), BTreeSet::new());
@@ -49,6 +49,7 @@ impl Waiting {
         }
         let advice = match mismatch {
             Some(advice) => advice,
+            None if !of_other_releases.is_empty() => advice_on_releases(&of_other_releases),
             None if !kits_ahead.is_empty() => advice_on_lost_entries(&kits_ahead),
             None if !kits_foreign.is_empty() => advice_on_foreign_kits(&kits_foreign),
             None if !kits_unsure.is_empty() => advice_on_empty_folders(&kits_unsure),
@@ -76,8 +77,27 @@ async fn ask(client: &Client, node: &Node) -> Option<Recovery> {
     tokio::time::timeout(client.timing().delayed_answer(), node.recovery()).await.ok()?.ok()
 }
 
+/// The nodes that run, but turn this program away because they speak another protocol.
+async fn nodes_of_other_releases(client: &Client) -> BTreeSet<u64> {
+    let ask = async |node: &Node| {
+        let error =
+            tokio::time::timeout(client.timing().delayed_answer(), node.recovery()).await.ok()?.err()?;
+        // Every release says it in these words, and gives no code for it.
+        error.to_string().contains("speaks protocol").then(|| node.id())
+    };
+    join_all(client.nodes().into_iter().map(ask)).await.into_iter().flatten().collect()
+}
+
 async fn ask_all(client: &Client) -> Vec<Recovery> {
     join_all(client.nodes().into_iter().map(|node| ask(client, node))).await.into_iter().flatten().collect()
+}
+
+fn advice_on_releases(nodes: &BTreeSet<u64>) -> String {
+    format!(
+        "The cluster waits for an operator: another release, with another protocol, runs on {}.\n\
+         Start every node with the same program, and the cluster goes on by itself. See docs/upgrading.md.",
+        names(nodes)
+    )
 }
 
 fn advice_on_lost_files(lost: &[NewestFile], asked: &BTreeSet<u64>) -> String {

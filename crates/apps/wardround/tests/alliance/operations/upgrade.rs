@@ -1,12 +1,17 @@
 use std::fs;
 
+use axum::http::StatusCode;
+use axum::{Json, Router};
+use serde_json::json;
 use wardround_client::{Error, Node};
 use wardround_net::PROTOCOL_HEADER;
 use wardround_protocol::release::formats;
 use wardround_protocol::route;
 
+use super::rotation::serve_as;
 use super::{goes_on, lost_no_round, nodes, running_study};
 use crate::cluster::Cluster;
+use crate::office::eventually;
 
 /// It waits for nothing but readiness, so that one round can meet several restarts.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -60,4 +65,23 @@ async fn the_status_says_which_disk_is_running_low() {
     let status = cluster.run("status --kit reader").await;
     let line = |id| status.lines().find(|line| line.starts_with(&format!("node {id}"))).unwrap();
     assert!(line(2).contains("RUNNING LOW") && line(1).contains("room for"), "{status}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_status_of_a_cluster_that_waits_names_a_node_of_another_release() {
+    let mut cluster = Cluster::start("1h").await;
+    cluster.run("cluster wait --kit operator").await;
+    for id in 1..=3 {
+        cluster.kill(id).await;
+    }
+    let detail = "it speaks protocol 8, and the caller \"9\"; upgrade the older of the two";
+    let turn_away = async move || (StatusCode::SERVICE_UNAVAILABLE, Json(json!({ "detail": detail })));
+    let _old = serve_as(&cluster.office.kit("node-3"), Router::new().fallback(turn_away));
+    cluster.start_node(1);
+    let says_so = async || {
+        let output = cluster.office.command("status --kit operator --timeout 1s").output().await.unwrap();
+        let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        said.contains("another protocol, runs on node 3").then_some(())
+    };
+    eventually("`status` names the old node", says_so).await;
 }
