@@ -11,7 +11,7 @@ from agent import ROOT
 from alliance import NODES, command
 from archives import FOLDERS, use_two_folders
 from cluster import TIMEOUT_S, wait_for
-from mishaps import Mishaps, flip_a_bit
+from mishaps import Mishaps, flip_a_bit, within
 
 
 def get_version_1(mishaps: Mishaps) -> bytes:
@@ -86,6 +86,21 @@ def test_no_version_leaves_the_nodes_for_a_single_store(mishaps, second, reason)
     run = mishaps.attempt("cluster archive --before 1 --kit operator --timeout 300s")
     assert run.returncode != 0 and reason in run.stderr, run.stderr
     assert not mishaps.audit("archived") and not list((mishaps.folder / "archive").iterdir())
+
+
+def test_nodes_start_while_one_store_is_away_and_use_it_once_it_is_back(mishaps):
+    intact = use_two_folders(mishaps)[0].read_bytes()
+    first, second = (mishaps.folder / folder for folder in FOLDERS)
+    mishaps.end(*(f"node-{node}" for node in NODES))
+    away = first.rename(mishaps.folder / "away")
+    mishaps.start_nodes()
+    wait_for(lambda: mishaps.has_exited("node-1") or mishaps.ask_afresh(1, "status"), "node 1")
+    assert not mishaps.has_exited("node-1"), mishaps.log("node-1")
+    assert get_version_1(mishaps) == intact
+    assert not within(3, first.exists), "a node has made the folder on its own disk"
+    away.rename(first)
+    shutil.rmtree(second)
+    assert get_version_1(mishaps) == intact
 
 
 def test_a_backup_holds_archived_versions_and_can_fill_an_archive_that_is_lost(mishaps):

@@ -22,6 +22,7 @@ use object_store::{
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
+use tracing::warn;
 use wardround_identity::Digest;
 use wardround_net::blocking;
 use wardround_protocol::Timing;
@@ -72,7 +73,7 @@ impl ArchiveStore {
     /// S3's keys, region and endpoint come from the usual `AWS_` variables.
     pub fn open(location: &str, timing: Timing) -> Result<Self> {
         Self::open_with(AmazonS3Builder::from_env(), location, timing).with_context(|| {
-            format!("cannot use {location} as the archive; give a folder that exists, or s3://BUCKET/PREFIX")
+            format!("cannot use {location} as the archive; give a folder, or s3://BUCKET/PREFIX")
         })
     }
 
@@ -88,9 +89,8 @@ impl ArchiveStore {
                 (store.clone(), store, Path::parse(location)?, None)
             }
             None => {
-                let folder: Arc<dyn ObjectStore> =
-                    Arc::new(LocalFileSystem::new_with_prefix(location)?.with_fsync(true));
-                (folder.clone(), folder, Path::default(), Some(Semaphore::new(MOST_THREADS).into()))
+                let (folder, prefix) = folder(location)?;
+                (folder.clone(), folder, prefix, Some(Semaphore::new(MOST_THREADS).into()))
             }
         };
         Ok(Self { location: location.into(), objects, for_parts, prefix, timing, threads })
@@ -166,12 +166,24 @@ impl ArchiveStore {
         found.map(drop)
     }
 
+    /// The library would make a missing folder, and the copy would then be on this node's own disk.
+    async fn check_that_the_folder_is_there(&self) -> io::Result<()> {
+        let folder = std::path::PathBuf::from(&self.location);
+        let is_there = async move { Ok(blocking(move || folder.is_dir()).await) };
+        if self.threads.is_some() && !self.step(0, is_there).await? {
+            return Err(self.named(io::Error::other("the folder is not there; mount it, or make it")));
+        }
+        Ok(())
+    }
+
     async fn write_whole(&self, hash: Digest, bytes: Bytes) -> io::Result<()> {
+        self.check_that_the_folder_is_there().await?;
         let (objects, path) = (self.objects.clone(), self.path(hash));
         self.step(bytes.len(), async move { objects.put(&path, bytes.into()).await.map(drop) }).await
     }
 
     async fn write_in_parts(&self, hash: Digest, len: u64, mut source: Reader) -> io::Result<()> {
+        self.check_that_the_folder_is_there().await?;
         let (objects, path) = (self.for_parts.clone(), self.path(hash));
         let upload = self.step(0, async move { objects.put_multipart(&path).await }).await?;
         let mut unfinished = Unfinished { store: self.clone(), upload: Some(upload) };
@@ -227,6 +239,18 @@ fn to_io(error: object_store::Error) -> io::Error {
         }
         other => other.into(),
     }
+}
+
+/// A folder that is away, such as one that is not mounted yet, is used once it is back. The studies must not wait for it.
+fn folder(location: &str) -> object_store::Result<(Arc<dyn ObjectStore>, Path)> {
+    let (folder, prefix) = match (LocalFileSystem::new_with_prefix(location), std::path::absolute(location)) {
+        (Err(_), Ok(absolute)) if !location.contains("://") => {
+            warn!("the archive's folder {location} is not there; mount it, or check the option");
+            (LocalFileSystem::new(), Path::from_absolute_path(absolute)?)
+        }
+        (opened, _) => (opened?, Path::default()),
+    };
+    Ok((Arc::new(folder.with_fsync(true)), prefix))
 }
 
 fn bucket(s3: AmazonS3Builder, retry_timeout: Duration) -> object_store::Result<Arc<dyn ObjectStore>> {
