@@ -4,7 +4,7 @@ CARGO_TARGET_DIR ?= $(CURDIR)/target
 # Python code runs straight from the checkout.
 export PYTHONPATH := $(CURDIR)/python
 
-.PHONY: bench bench-flare demo test quick lint lint-structure lint-rust lint-python doc built tools suites pure-suites pure-units four-seeds rust-units rust-docs rust-s3 wheel planted-bugs safeguards fuzz samples services-test
+.PHONY: bench bench-flare demo test quick lint lint-structure lint-rust lint-python doc built tools suites pure-suites pure-units four-seeds rust-units rust-docs rust-s3 wheel planted-bugs safeguards searches fuzz samples services-test
 
 # `DEMO=--stay` keeps the dashboard up after the study.
 demo: .venv-demo/ready
@@ -125,6 +125,14 @@ safeguards: .venv-safeguards/ready
 	$(SAFEGUARDS) crates/core/site-machine --suites machine hostile inquest
 	$(SAFEGUARDS) crates/core/site-machine --suites hostile --attacks-beside do_not_give_noise
 	$(SAFEGUARDS) crates/core/ledger --skip scheduler --suites ledger --skip-tests spoils_every_sum
+
+# The searches that are too long for `test`. They take about an hour on eight cores.
+searches:
+	HISTORIES=3000 $(CARGO_TEST) --test ledger -- histories::
+	$(CARGO_TEST) --test ledger -- --ignored thousands_of_histories
+	$(CARGO_TEST) --lib --test inquest -- --ignored in_longer_runs crowds::
+	for seed in 0 1 2 3; do WARDROUND_SEED=$$seed $(CARGO_TEST) --test cluster -- --ignored random_moves:: || exit 1; done
+	$(CARGO_TEST) --test verify -- --ignored scale::
 
 # `test` tries a few thousand inputs on each decoder. This gives each a minute.
 fuzz:

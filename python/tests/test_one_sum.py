@@ -71,6 +71,7 @@ def test_a_site_that_claims_most_of_the_weight_cannot_stop_a_study_that_can_spar
     scripted.play(1, quorum=3)
     [saved] = scripted.audit("saved")
     assert "s0" not in saved["sites"] or saved["weight_cap"] == 100
+    assert not scripted.audit("left_out"), "a site may be late, but none is left out for its weight"
     assert "one_site_outweighs" not in [line["reason"] for line in scripted.audit("aborted")]
 
 

@@ -88,6 +88,7 @@ const HARMLESS: &[&str] = &[
     // The coordinator may choose the one row that a site answers about. No upload depends on an answer.
     ".pending_questions.questions[].row",
     // The site checks this as it works out its answer, which a replay does not do. No upload depends on an answer.
+    // `a_site_that_is_told_false_opened_masks_signs_only_its_true_edges` tests that check.
     ".pending_questions.questions[].opened",
     ".pending_questions.questions[].opened[]",
 ];
@@ -104,8 +105,10 @@ fn every_field_of_the_site_events_is_refused_or_gives_noise_or_is_harmless() {
         }
     }
     // A signature covers every form of its body, and the changes to the signature show that the site checks it.
-    // So does the digest of a proof's statement, whose other fields show that the site compares it with its own.
-    let is_covered = |field: &&str| field.contains(".body.") || field.contains(".statement[].");
+    // No recorded inquest has these two forms of a statement. Its other fields show that the site compares its digest.
+    let forms = [".statement[].Public", ".statement[].Reported.further[]"];
+    let is_covered =
+        |field: &&str| field.contains(".body.") || forms.iter().any(|form| field.ends_with(form));
     let unseen: Vec<_> = survey.never_seen().into_iter().filter(|field| !is_covered(field)).collect();
     assert_eq!(unseen, [""; 0], "extend `Recording::of_honest_sites` until a site hears these");
 

@@ -162,7 +162,13 @@ fn run(number: usize, charter: &Charter, story: Vec<Input>, trains_on: impl Fn(&
         if let Input::SiteEvents(site_events) = &input {
             placed.extend(placements(site_events).map(|it| (it.context.digest(), it.clone())));
         }
-        for effect in site.step(input) {
+        let names_a_leader = matches!(input, Input::SiteEvents(SiteEvents { leader: Some(_), .. }));
+        let effects = site.step(input);
+        // The agent does this too.
+        if names_a_leader {
+            site.offer_next_key();
+        }
+        for effect in effects {
             match effect {
                 Effect::Train(job) => {
                     let mut result = site.train(job.invitation().round, &model);

@@ -1,5 +1,6 @@
 //! Patched agents that send poison in place of their noise, in a study with differential privacy.
 
+use rayon::prelude::*;
 use wardround_fixtures::{CurrentStudy, zeros};
 use wardround_secagg::Side;
 
@@ -51,12 +52,31 @@ fn poison_that_is_aimed_once_the_rotation_is_known_is_never_saved_and_convicts_i
     assert_harmless(&alliance, SITES - 3);
 }
 
-/// The site wants the first value above the second, and leaves each round in which its noise would push the other way. No
-/// update pushes either way, and the other sites add no noise, so all that the model drifts is what the site has gained.
+/// If the site knew the side, each upload would gain 0.8 of its noise's deviation. Chance alone gives about 0.09.
 #[test]
 fn a_site_that_chooses_its_rounds_gains_nothing_from_its_noise() {
+    let (uploads, gain) = gain_from_choosing_rounds(0);
+    assert!(uploads > 90 && gain.abs() < 0.27, "{uploads} uploads gained {gain:.3} deviations each");
+}
+
+/// A limit that is seven times tighter, about a tenth of a clip in each round, takes 49 times the rounds.
+#[test]
+#[ignore = "takes minutes; `make searches` runs it"]
+fn a_site_that_chooses_its_rounds_gains_nothing_in_longer_runs() {
+    let studies: Vec<_> = (0..49).into_par_iter().map(gain_from_choosing_rounds).collect();
+    let uploads: usize = studies.iter().map(|(uploads, _)| uploads).sum();
+    let gain = studies.iter().map(|&(uploads, gain)| uploads as f64 * gain).sum::<f64>() / uploads as f64;
+    println!("each of all {uploads} uploads gained {gain:.3}");
+    assert!(uploads > 49 * 90 && gain.abs() < 0.27 / 7.0);
+}
+
+/// Returns how many uploads the site sent, and how many deviations of its noise each gained. Each `study` has other draws.
+///
+/// The site wants the first value above the second, and leaves each round in which its noise would push the other way. No
+/// update pushes either way, and the other sites add no noise, so all that the model drifts is what the site has gained.
+fn gain_from_choosing_rounds(study: u32) -> (usize, f64) {
     const ROUNDS: u64 = 250;
-    let study = format!("invite = 4\nquorum = 3\n{}", PRIVACY.replace("= 10", "= 300"));
+    let study = format!("invite = 4\nquorum = 3\n{}", PRIVACY.replace("= 10", &format!("= {}", 300 + study)));
     let mut alliance = Alliance::with_model(4, &study, zeros(100));
     alliance.hospitals.iter_mut().for_each(|site| site.sample = |_| 0);
     alliance.hospitals[0].sample = |deviation| deviation.into();
@@ -73,8 +93,7 @@ fn a_site_that_chooses_its_rounds_gains_nothing_from_its_noise() {
     let without_a_coin = pushes / 2f64.sqrt() / f64::from(terms.noise_steps) / uploads as f64;
     println!("each of {uploads} uploads gained {gain:.3}, where the plus side had {without_a_coin:.3}");
     assert!(without_a_coin > 0.6, "the attack is too weak to show anything");
-    // If the site knew the side, each upload would gain 0.8 of its noise's deviation. Chance alone gives about 0.09.
-    assert!(uploads > 90 && gain.abs() < 0.27, "{uploads} uploads gained {gain:.3} deviations each");
+    (uploads, gain)
 }
 
 /// This is how a site could still choose after the coin, if it went unnamed.

@@ -317,7 +317,9 @@ pub fn read(path: &Path, study: &Name) -> anyhow::Result<Vec<Entry>> {
 }
 
 pub fn now_us() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64
+    let own_us = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64;
+    // A node's process writes to the record too, and a scenario may have moved its clock.
+    own_us.saturating_add_signed(-1_000_000 * crate::clock::error_s())
 }
 
 pub(crate) fn json_line(value: &impl Serialize) -> Vec<u8> {

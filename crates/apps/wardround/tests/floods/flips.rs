@@ -64,6 +64,11 @@ async fn a_sum_that_changes_before_it_is_a_batch_costs_one_round_and_is_blamed_o
     assert!(matches!(lost[..], [Event::Aborted { round: 1, .. }]), "{lost:?}");
     let blames_a_node = |event| matches!(event, Event::InquestClosed { round: 1, node_at_fault: true });
     assert!(ward.audit().await.into_iter().any(|line| blames_a_node(line.event)));
+    assert_eq!(
+        ward.metric(r#"wardround_inquests_total{study="flood"}"#).await,
+        3,
+        "each node counts it once"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -15,7 +15,8 @@ use std::time::Instant;
 
 use futures::future::join_all;
 use wardround_client::Node;
-use wardround_identity::Digest;
+use wardround_identity::{Digest, Time};
+use wardround_model::{DType, Model, Opaque, Tensor};
 use wardround_protocol::{Event, ModelQuery, Refusal};
 
 use crate::attacks::Flood;
@@ -56,6 +57,20 @@ async fn a_study_goes_on_through_floods_of_strangers_and_members_and_each_refusa
     let allowed = NODES * (2 * (64 + 2 * (began.elapsed().as_secs() + 1)) + 32);
     assert!(lines.values().all(|lines| *lines <= allowed), "{lines:?}, with {allowed} allowed");
     assert!(memory < 400 * MB && disk < 100 * MB, "{memory} bytes of memory and {disk} of disk");
+}
+
+/// `study sign` refuses this too, so the charter is changed afterwards.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_starts_no_study_that_would_average_an_fp8_tensor() {
+    let tensors = [Tensor::new("w", [1], DType::F32), Tensor::new("x", [4], DType::Opaque(Opaque::F8E4M3))];
+    let model = Model::from_tensors(tensors.map(|tensor| (tensor, [0; 4]))).unwrap();
+    let study = "name = 'fp8'\nmodel = 'model'\nrounds = 1\ninvite = 6\nquorum = 4\nexpected_training_s = 1\n\
+                 max_abs_update = 1.0\nmax_samples = 100\nfrozen = ['x']";
+    let mut definition = wardround_fixtures::define(study, &model, Time::now());
+    definition.charter.tensors.frozen.clear();
+    let ward = Ward::open(1, 100, 1).await;
+    let refusal = format!("{:#}", ward.alliance.start_study(definition).await.unwrap_err());
+    assert!(refusal.contains("cannot be used") && refusal.contains("frozen"), "{refusal}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
