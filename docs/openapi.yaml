@@ -801,6 +801,7 @@ components:
       properties:
         study: {oneOf: [{$ref: "#/components/schemas/Name"}, {type: "null"}]}
         studies: {description: "Every study that has been started and that the caller belongs to", type: array, items: {$ref: "#/components/schemas/Name"}}
+        turn: {description: "The study's place in the order of starts. One that goes on after its end counts as started again", type: integer}
         unfinished: {description: "Those of them that have not finished", type: array, items: {$ref: "#/components/schemas/Name"}}
         charter: {description: "The digest of the study's charter", oneOf: [{$ref: "#/components/schemas/Hash"}, {type: "null"}]}
         version: {$ref: "#/components/schemas/Count"}

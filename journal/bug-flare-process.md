@@ -12,3 +12,5 @@ We first forked the adapter. An independent test of the clients (Z1) called `fla
 **The test** is `test_each_round_of_a_flare_script_has_a_new_process_that_loads_before_it_asks`.
 
 **The cost.** The script imports its libraries in each round, as it does under FLARE, which takes some seconds with PyTorch. A module no longer caches records. `--launch-once` avoids both.
+
+The guide first said that loading takes nothing from the time box. An independent test of the clients (Z6) loaded for 12 s under a box of 3 s, and was counted in 9 of 40 versions. That holds only for the first round: rounds follow each other at once, so work that is done in every round must fit into one. We corrected the guide.

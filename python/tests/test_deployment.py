@@ -5,6 +5,7 @@ import fcntl
 import json
 import os
 import re
+import signal
 import subprocess
 import sys
 
@@ -154,6 +155,34 @@ def test_a_rebooted_agent_returns_to_the_run_under_way_and_an_extended_run_comes
     assert wait_for(lambda: re.search(r"study=(test-\d)", mishaps.log("a")), "its trainer")[1] == "test-2"
     (mishaps.folder / "hold-c").unlink()
     wait_for(lambda: mishaps.operate("status --study test-1")["version"] == 3, "the rest of run 1")
+
+
+@pytest.mark.parametrize("absence", ["stopped", "frozen"])
+def test_a_hospital_that_missed_a_runs_end_and_extension_joins_the_others_in_the_next(mishaps, absence):
+    sign_series(mishaps, 2, max_rounds=3)
+    mishaps.write("hold-c")
+    start_run(mishaps, 1)
+    mishaps.start_agents(*SITES, options="--study test")
+    wait_for(lambda: mishaps.given("c"), "a round of run 1")
+    if absence == "stopped":
+        mishaps.end("c")
+    else:
+        mishaps.processes["c"].send_signal(signal.SIGSTOP)
+        # The answer to its last poll must not tell it of the end.
+        mishaps.operate("study abort-round 1 --study test-1")
+    mishaps.operate("study stop --study test-1")
+    start_run(mishaps, 2)
+    wait_for(lambda: mishaps.operate("status --study test-2")["sites_online"] == 2, "two sites in run 2")
+    path = mishaps.folder / "study.toml"
+    path.write_text(re.sub(r'(?m)^("?rounds"? = )2', r"\g<1>3", path.read_text()))
+    mishaps.operate("study amend study.toml --run 1")
+    (mishaps.folder / "hold-c").unlink()
+    if absence == "stopped":
+        mishaps.start_agents("c", options="--study test")
+    else:
+        mishaps.processes["c"].send_signal(signal.SIGCONT)
+    wait_for_end(mishaps, 2)
+    wait_for_end(mishaps, 1)
 
 
 def test_a_torn_line_in_the_list_of_state_folders_swallows_no_later_one(mishaps):

@@ -19,6 +19,8 @@ pub struct Studies {
     /// Each study's index in `all`, by the digest of its charter.
     indices: BTreeMap<Digest, usize>,
     pub(crate) comparisons: Since9<Comparisons>,
+    /// See [`Self::turn`].
+    turns: Since9<BTreeMap<Digest, u64>>,
 }
 
 /// Each study's cursor at one moment, by the digest of its charter.
@@ -48,6 +50,12 @@ impl Studies {
     /// The study whose charter has this digest.
     pub fn get(&self, digest: Digest) -> Option<&Study> {
         self.all.get(*self.indices.get(&digest)?)
+    }
+
+    /// The study's place in the order of starts, in which one that goes on after its end counts as started again. It is 0 if
+    /// the last start was under an earlier release.
+    pub fn turn(&self, study: Digest) -> u64 {
+        self.turns.get(&study).copied().unwrap_or(0)
     }
 
     /// The studies that this member belongs to.
@@ -87,6 +95,11 @@ impl Studies {
     /// Shrinks the finished studies. A study is not shrunk as soon as it ends, since that is when it is likeliest to be amended.
     pub(crate) fn put_finished_away(&mut self) {
         self.iter_mut().filter(|study| study.is_finished()).for_each(Study::put_away);
+    }
+
+    pub(crate) fn give_the_last_turn_to(&mut self, study: Digest) {
+        let last = self.turns.values().copied().max().unwrap_or(0);
+        self.turns.insert(study, last + 1);
     }
 
     pub(crate) fn add(&mut self, study: Study) {

@@ -23,6 +23,8 @@ pub struct Status {
     pub unfinished: Vec<Name>,
     /// The digest of the study's charter, which is what a hospital approves.
     pub charter: Option<Digest>,
+    /// The study's place in the order of starts. One that goes on after its end counts as started again.
+    pub turn: u64,
     /// The newest saved version; 0 before any study too.
     pub version: u64,
     /// The version with which the study ends.

@@ -74,6 +74,7 @@ impl Monitor {
             studies: Vec::new(),
             unfinished: Vec::new(),
             charter: study.map(|study| study.digest),
+            turn: study.map_or(0, |study| ledger.studies().turn(study.digest)),
             version: study.map_or(0, |study| study.newest().number),
             rounds: study.map_or(0, |study| study.last_version()),
             round: cursor.round,

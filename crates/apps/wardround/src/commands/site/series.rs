@@ -1,8 +1,8 @@
 //! Chooses the run of a series that an agent works for.
 //!
 //! Every agent takes the runs in the order in which the operator started them. With any other rule, two runs that start
-//! close together could split the hospitals, and leave neither with a quorum. A run that is extended after its end comes
-//! after the others that have started, since the agents have gone on to those.
+//! close together could split the hospitals, and leave neither with a quorum. A run that is extended after its end
+//! counts as started again, since the agents have gone on to others. The cluster keeps that order, so that all agents agree.
 
 use std::path::Path;
 use std::time::Duration;
@@ -20,6 +20,8 @@ use crate::state_folders::HasAnAgent;
 
 /// How often an agent asks whether a run has been started.
 const ASK_EVERY: Duration = Duration::from_secs(5);
+/// How often an agent that works for a run asks whether that has kept its place.
+const CHECK_EVERY: Duration = Duration::from_secs(30);
 
 /// Calls `work_for` with each approved run of the series, until all have ended.
 pub async fn work_through(
@@ -31,11 +33,11 @@ pub async fn work_through(
     let ended = EndedRuns::in_folder(state);
     let mut runs = Runs { kit, series, ended, left: Vec::new(), client: client(kit)? };
     let mut next = runs.next().await?;
-    while let Some(Next { run, is_started }) = next {
+    while let Some(Next { run, turn }) = next {
         // Until a run is started, the agent waits as it would for any study. That keeps its certificate fresh.
         let outcome = tokio::select! {
             outcome = work_for(&run) => outcome,
-            other = runs.until_another_is_next(&run), if !is_started => {
+            other = runs.until_another_is_next(&run, turn) => {
                 info!("no longer waiting for {run}");
                 next = other?;
                 continue;
@@ -74,13 +76,15 @@ struct Runs<'a> {
 
 struct Next {
     run: Name,
-    is_started: bool,
+    /// Its place in the order of starts, if it has been started.
+    turn: Option<u64>,
 }
 
 impl Runs<'_> {
     /// The run that was started first or, if none is known to have been, the one with the lowest number.
     async fn next(&mut self) -> Result<Option<Next>> {
-        let studies = self.started_studies().await?;
+        let mut studies = self.started_studies().await?;
+        studies.sort_by_key(|status| status.turn);
         // It reads the kit each time, since the hospital may withdraw from a run.
         let (approvals, mut remaining, mut ended) = (Approvals::in_kit(self.kit), Vec::new(), Vec::new());
         for run in approvals.runs_of(self.series)?.into_iter().filter(|run| !self.left.contains(run)) {
@@ -91,12 +95,10 @@ impl Runs<'_> {
         }
         let is_among =
             |status: &Status, runs: &[Name]| status.study.as_ref().is_some_and(|it| runs.contains(it));
-        let started = studies.iter().filter(|status| is_among(status, &remaining));
-        let extended = studies.iter().filter(|status| is_among(status, &ended) && !status.finished);
-        Ok(match started.chain(extended).find_map(|status| status.study.clone()) {
-            Some(run) => Some(Next { run, is_started: true }),
-            None => remaining.into_iter().next().map(|run| Next { run, is_started: false }),
-        })
+        let due = studies.iter().find(|it| is_among(it, &remaining) || is_among(it, &ended) && !it.finished);
+        let started =
+            due.and_then(|status| Some(Next { run: status.study.clone()?, turn: Some(status.turn) }));
+        Ok(started.or_else(|| remaining.into_iter().next().map(|run| Next { run, turn: None })))
     }
 
     /// The studies in the order of their starts, or none if the cluster does not answer.
@@ -118,14 +120,30 @@ impl Runs<'_> {
         Ok(studies.unwrap_or_default())
     }
 
-    /// Never returns if `awaited` is the next run to be started.
-    async fn until_another_is_next(&mut self, awaited: &Name) -> Result<Option<Next>> {
+    /// Returns once `own` has lost its place: another run was started first, or `own` has ended and been extended while the
+    /// agent was cut off.
+    async fn until_another_is_next(&mut self, own: &Name, mut turn: Option<u64>) -> Result<Option<Next>> {
         loop {
-            sleep(ASK_EVERY).await;
+            match turn {
+                Some(turn) => self.until_started_again(own, turn).await?,
+                None => sleep(ASK_EVERY).await,
+            }
             match self.next().await? {
-                Some(Next { run, is_started: false }) if run == *awaited => {}
-                Some(Next { run, is_started: true }) if run == *awaited => std::future::pending().await,
+                Some(next) if next.run == *own => turn = next.turn,
                 other => return Ok(other),
+            }
+        }
+    }
+
+    async fn until_started_again(&mut self, run: &Name, turn: u64) -> Result<()> {
+        loop {
+            sleep(CHECK_EVERY).await;
+            match self.client.studies().await {
+                Ok(all) if all.iter().any(|it| it.study.as_ref() == Some(run) && it.turn > turn) => {
+                    return Ok(());
+                }
+                Ok(_) => {}
+                Err(_) => self.client = client(self.kit)?,
             }
         }
     }
