@@ -13,7 +13,9 @@ use wardround_plan::{Extent, Format};
 use crate::error::UpdateError;
 use crate::floats::{centred, greater, lesser, power_of_two_in, squares};
 use crate::scan::Trained;
-use crate::survey::{COARSE_FORMATS, PAIR_EPSILON, Spacing, Survey, in_steps, odd_ending, own_rounding};
+use crate::survey::{
+    COARSE_FORMATS, HALF_FORMATS, PAIR_EPSILON, Spacing, Survey, in_steps, odd_ending, own_rounding,
+};
 
 /// The noise for one tensor of one update.
 #[derive(Clone, Copy)]
@@ -54,13 +56,39 @@ pub(crate) fn for_update(extents: &[Extent], surveys: &[Survey]) -> Vec<Noise> {
             }
         }
     }
+    cover_half_precision_updates(&mut noises, surveys);
     noises
 }
 
-/// The same, as if every tensor's update had been handed over in float32.
+/// Widens the noise if the trainer has worked out its update in half precision, and added it to the file's values. The new
+/// values then fill no coarser format, though the update is a whole number of its steps.
+fn cover_half_precision_updates(noises: &mut [Noise], surveys: &[Survey]) {
+    for (index, half) in HALF_FORMATS.map(Spacing::of).into_iter().enumerate() {
+        for (kind, is_difference) in [true, false].into_iter().enumerate() {
+            let fit = |tensor: usize| surveys[tensor].update_fits[index][kind];
+            let fits = |&tensor: &usize| {
+                noises[tensor].spacing.at_one < half.at_one
+                    && !fit(tensor).has_misfit
+                    && fit(tensor).endings != 0
+            };
+            let fitting = Vec::from_iter((0..noises.len()).filter(fits));
+            let endings = fitting.iter().fold(0, |endings, &tensor| endings | fit(tensor).endings);
+            for tensor in fitting.into_iter().filter(|_| endings.count_ones() >= CONVINCING_ENDINGS) {
+                let Noise { spacing, own_epsilon, .. } = &mut noises[tensor];
+                *own_epsilon = own_epsilon.max(half.at_one);
+                spacing.least = spacing.least.max(half.least);
+                if is_difference {
+                    spacing.at_one = half.at_one;
+                }
+            }
+        }
+    }
+}
+
+/// The same, as if every tensor's update had been worked out and handed over in float32.
 pub(crate) fn for_float32_update(extents: &[Extent], trained: Trained) -> Vec<Noise> {
     let surveys =
-        Vec::from_iter(Survey::of_each(extents, trained).into_iter().map(Survey::without_fine_digits));
+        Vec::from_iter(Survey::of_each(extents, trained).into_iter().map(Survey::as_float32_update));
     for_update(extents, &surveys).into_iter().map(Noise::in_range_of_float32).collect()
 }
 

@@ -1,4 +1,4 @@
-//! Finds out which number formats a trainer's new values fill.
+//! Finds out which number formats a trainer's new values, or its updates, fill.
 //!
 //! The coordinator can time a site's masking. So every element costs the same work here, whether or not it moved, and no
 //! search ends early.
@@ -8,11 +8,17 @@ use std::hint::select_unpredictable;
 use multiversion::multiversion;
 use wardround_plan::{Extent, Format, power_of_two};
 
-use crate::floats::{greater, nearest, power_of_two_in};
+use crate::floats::{greater, lesser, nearest, power_of_two_in};
 use crate::scan::{Chunk, Trained};
 
 /// The formats in which a trainer may compute although the file has a finer one, coarsest first.
 pub(crate) const COARSE_FORMATS: [Format; 3] = [Format::Bfloat16, Format::Float16, Format::Float32];
+
+/// The formats in which a trainer may work out its update, and then add that to the file's finer values. Coarsest first.
+pub(crate) const HALF_FORMATS: [Format; 2] = [Format::Bfloat16, Format::Float16];
+
+/// An update shows a format's step only if that is this many times the rounding to float32. Finer steps would fit by chance.
+const CLEAR_STEP: f64 = 1024.0;
 
 /// The relative step of a float32 and its remainder in float32, in which some trainers hand over a float64 tensor's update.
 pub(crate) const PAIR_EPSILON: f64 = power_of_two(-48);
@@ -22,11 +28,14 @@ pub(crate) const PAIR_EPSILON: f64 = power_of_two(-48);
 pub(crate) struct Survey {
     /// For each of the [`COARSE_FORMATS`] that is coarser than the file's.
     pub fits: [Fit; 3],
+    /// For each of the [`HALF_FORMATS`], if the file's is finer: how the update fits as a difference of two of its numbers, and
+    /// how it fits as one of them.
+    pub update_fits: [[Fit; 2]; 2],
     /// For a float64 tensor, whether some step is no float32, some new value is none, and some step is no sum of two.
     fine_digits: [bool; 3],
 }
 
-/// How new values fit one format.
+/// How some values fit one format.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Fit {
     /// Some value is no number of that format.
@@ -60,7 +69,13 @@ impl Survey {
             if is_coarser { fit(update, old, coarse) } else { Fit::default() }
         };
         let fine_digits = if format == Format::Float64 { fine_digits(update, old) } else { [false; 3] };
-        Self { fits: COARSE_FORMATS.map(Spacing::of).map(fit_of), fine_digits }
+        let update_fits = match format {
+            Format::Float32 | Format::Float64 => {
+                HALF_FORMATS.map(|it| fit_update(update, old, Spacing::of(it)))
+            }
+            _ => Default::default(),
+        };
+        Self { fits: COARSE_FORMATS.map(Spacing::of).map(fit_of), update_fits, fine_digits }
     }
 
     pub fn and(self, other: Self) -> Self {
@@ -68,6 +83,8 @@ impl Survey {
             |a: Fit, b: Fit| Fit { has_misfit: a.has_misfit | b.has_misfit, endings: a.endings | b.endings };
         Self {
             fits: [0, 1, 2].map(|at| both(self.fits[at], other.fits[at])),
+            update_fits: [0, 1]
+                .map(|at| [0, 1].map(|it| both(self.update_fits[at][it], other.update_fits[at][it]))),
             fine_digits: [0, 1, 2].map(|at| self.fine_digits[at] | other.fine_digits[at]),
         }
     }
@@ -82,9 +99,9 @@ impl Survey {
         }
     }
 
-    /// The same, as if the update had been handed over in float32.
-    pub fn without_fine_digits(self) -> Self {
-        Self { fine_digits: [false; 3], ..self }
+    /// The same, as if the update had been worked out and handed over in float32.
+    pub fn as_float32_update(self) -> Self {
+        Self { fits: self.fits, ..Self::default() }
     }
 }
 
@@ -136,6 +153,24 @@ fn fit(update: &[f64], old: &[f64], coarse: Spacing) -> Fit {
         endings |= odd_ending(steps);
     }
     Fit { has_misfit: misfits != 0, endings }
+}
+
+/// The endings are those of the update in whole steps. So a constant has only one, and whole numbers, which are counts, have none.
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
+fn fit_update(update: &[f64], old: &[f64], half: Spacing) -> [Fit; 2] {
+    let (mut misfits, mut endings) = ([0; 2], [0; 2]);
+    for (&update, &old) in update.iter().zip(old) {
+        let rounding = Spacing::of(Format::Float32).near(old + update) + own_rounding(update);
+        // The trainer has rounded the old value, so its own new value may be that much nearer to zero.
+        let nearest_to_zero = greater(lesser(old.abs(), (old + update).abs() - half.near(old)), 0.0);
+        for (at, step) in [half.near(nearest_to_zero), half.near(update)].into_iter().enumerate() {
+            let update = select_unpredictable(step >= CLEAR_STEP * rounding, update, 0.0);
+            let (steps, whole) = in_steps(update, step);
+            misfits[at] |= u64::from((update.abs() - whole * step).abs() > rounding);
+            endings[at] |= select_unpredictable(step < 1.0, odd_ending(steps), 0);
+        }
+    }
+    [0, 1].map(|at| Fit { has_misfit: misfits[at] != 0, endings: endings[at] })
 }
 
 #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]

@@ -90,6 +90,7 @@ pub enum RepeatCause {
     SizeJumped,
     Wrapped,
     TooCoarse,
+    NoBound,
 }
 
 impl Forecast {
@@ -103,6 +104,7 @@ impl fmt::Display for RepeatCause {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
             Self::NoMedian => "the median size of the updates had to be measured first",
+            Self::NoBound => "an update was far larger than the others, and there was no bound yet to clip it to",
             Self::UpdatesGrew => "the updates of several sites outgrew the learned bound",
             Self::BoundsFixed => {
                 "it would have clipped more than clip_norm allows, and a wider bound would expose a site that an \

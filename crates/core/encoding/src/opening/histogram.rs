@@ -93,6 +93,11 @@ impl Histogram {
         Some((rest + ROOM_TO_RISE).max(largest_inlier + LEAST_ROOM_TO_RISE).max(least).min(TOP_CLASS))
     }
 
+    /// The bound for a study that has none yet. Sites that have hardly moved say nothing of what is usual.
+    pub fn first_bound(&self) -> Option<Class> {
+        self.next_bound(Clipping::default()).filter(|_| self.rest() > 1)
+    }
+
     /// The class of the *rest*: the largest site once the tolerated number is set aside.
     fn rest(&self) -> Class {
         self.largest_without(self.tolerated)

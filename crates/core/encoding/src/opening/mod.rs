@@ -9,7 +9,7 @@ mod verdict;
 pub use decode::{Array, Decoded};
 pub(crate) use forecast::HEADROOM;
 pub use verdict::Accepted;
-use wardround_plan::{Forecast, RepeatCause, Weights, is_lopsided};
+use wardround_plan::{ClipNorm, Forecast, RepeatCause, Weights, is_lopsided};
 use wardround_proofs::Layout;
 
 use crate::absence;
@@ -82,6 +82,8 @@ impl Encoding {
             Review::Repeat(repeat)
         } else if let Some(exposure) = self.exposure(&trainers, opening.histogram.movers() as usize) {
             Review::KeepClosed(exposure)
+        } else if let Some(next) = opening.with_first_bound() {
+            Review::Repeat(Repeat { cause: RepeatCause::NoBound, next })
         } else if let Some(next) = opening.after_jump() {
             Review::Repeat(Repeat { cause: RepeatCause::SizeJumped, next })
         } else {
@@ -139,7 +141,25 @@ impl Opening<'_> {
         self.encoding.cohort.share(self.counted.total.max(1))
     }
 
-    /// The bound never narrows within a version, so these repeats come to an end unless it is fixed.
+    /// The forecast for another attempt, if this one had no bound yet and the one that it has learned would clip a site.
+    ///
+    /// The safe widths mark that attempt, so that there is only one. The ledger takes its bound away again if a sum without
+    /// any has been opened on this model.
+    fn with_first_bound(&self) -> Option<Forecast> {
+        let plan = &self.forecast.plan;
+        if self.encoding.terms.clip_norm != ClipNorm::Outliers
+            || plan.clipping.bound.is_some()
+            || plan.has_safe_widths
+        {
+            return None;
+        }
+        let bound = self.histogram.first_bound().filter(|&bound| self.histogram.above(bound) > 0)?;
+        let mut next = self.forecast.clone();
+        (next.plan.clipping.bound, next.plan.has_safe_widths) = (Some(bound), true);
+        Some(next)
+    }
+
+    /// A bound never narrows within a version, so these repeats come to an end unless it is fixed.
     fn repeat_for_clipping(&self) -> Option<Repeat> {
         let has_no_median = self.encoding.clip() == Some(0.0);
         if !has_no_median && !self.histogram.is_clipped_unfairly(self.encoding.outlier_class) {

@@ -2,7 +2,7 @@
 
 use wardround_encoding::{Exposure, Review, bytes_of};
 use wardround_plan::RepeatCause::{BoundsFixed, NoMedian, UpdatesGrew};
-use wardround_plan::{ClipNorm, Forecast};
+use wardround_plan::{ClipNorm, Clipping, Forecast};
 
 use crate::alliance::{Alliance, LENGTHS, Saved, Task, UNEVEN};
 
@@ -104,7 +104,8 @@ fn a_sum_that_would_be_one_sites_update_stays_closed() {
         (reports[0], reports[70]) = (idle, moved);
         encoding.review(&alliance.forecast, &reports, weights, 1)
     };
-    assert!(matches!(review(3, 3, &UNEVEN), Review::KeepClosed(Exposure::TooFewMoved)));
+    assert!(matches!(review(4, 2, &UNEVEN), Review::KeepClosed(Exposure::TooFewMoved)));
+    assert!(matches!(review(3, 3, &UNEVEN), Review::KeepClosed(Exposure::OneSiteOutweighs)));
     assert!(matches!(review(0, 3, &[5000, 3000, 40]), Review::KeepClosed(Exposure::OneSiteOutweighs)));
     assert!(matches!([review(1, 5, &UNEVEN), review(6, 0, &UNEVEN)], [Review::Open(_), Review::Open(_)]));
     for (idle, moved) in [(0, 5), (-1, 7), (i64::MAX, i64::MAX)] {
@@ -127,4 +128,44 @@ fn a_dominant_site_is_opened_only_if_the_charter_allows_it_and_three_sites_moved
     };
     assert_eq!([0, 4].map(|moved| exposure(false, moved)), [Some(Exposure::OneSiteOutweighs); 2]);
     assert_eq!([0, 2, 3].map(|moved| exposure(true, moved)), [None, Some(Exposure::TooFewMoved), None]);
+}
+
+/// Weights of 3, 5 and 12 unequal sites.
+fn federations() -> [Vec<u32>; 3] {
+    [3, 5, 12].map(|sites| (1..=sites).map(|site| 3000 / site).collect())
+}
+
+#[test]
+fn a_site_that_is_broken_from_the_start_is_clipped_in_the_first_version_too() {
+    for weights in federations() {
+        let size = |task: Task, _| if task.site == 1 { 0.3 } else { 1e-4 };
+        let mut alliance = Alliance::new(&weights, &LENGTHS, 1.0);
+        let [first, second] = [(); 2].map(|()| alliance.run(1, size));
+        assert_eq!(clipped_sites(&first), [1]);
+        assert!((first.clipped[1].factor / second.clipped[1].factor - 1.0).abs() < 0.1);
+        alliance.assert_accurate(1);
+    }
+}
+
+#[test]
+fn a_first_round_is_not_repeated_for_sites_that_later_rounds_would_not_clip() {
+    for weights in federations() {
+        for (clip_norm, large) in [(ClipNorm::Outliers, 4e-3), (ClipNorm::None, 0.3)] {
+            let mut alliance = Alliance::new(&weights, &LENGTHS, 1.0);
+            alliance.terms.clip_norm = clip_norm;
+            let saved = alliance.run(1, |task, _| *[1e-4, large, 1e-5, 0.0].get(task.site).unwrap_or(&1e-4));
+            assert!(clipped_sites(&saved).is_empty());
+            alliance.assert_accurate(0);
+        }
+    }
+}
+
+/// The ledger gives every attempt the clipping of a sum that was opened before, which may have had no bound.
+#[test]
+fn a_first_round_that_may_have_no_bound_is_repeated_only_once() {
+    let mut alliance = Alliance::new(&UNEVEN, &LENGTHS, 1.0);
+    let trainers = alliance.trainers(with_outlier);
+    assert!(alliance.attempt(0, &trainers, &|_, _, _| ()).is_err());
+    alliance.forecast.plan.clipping = alliance.forecast.plan.clipping.retracing(Clipping::default());
+    assert!(alliance.attempt(1, &trainers, &|_, _, _| ()).is_ok());
 }

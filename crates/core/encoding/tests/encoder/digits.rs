@@ -307,13 +307,87 @@ fn quantised_weights_can_still_be_read_and_so_are_warned_of() {
 /// The trainer works in float16, and adds its difference to the file's float32 values. The new values then fill no
 /// coarser format, though the update is a whole number of its steps.
 #[test]
-#[should_panic(expected = "known issue: values-show-in-sum")]
 fn an_update_on_a_fine_grid_of_its_own_is_hidden_or_warned_of() {
     let difference = |rng: &mut SmallRng| rounded(100.0 * FLOAT16_STEP * normal(rng), FLOAT16_STEP);
     let mut round = Round::new(Format::Float32, FLOAT32_STEP, |old, rng| old + difference(rng));
     let (sum, is_warned_of) = (round.opened_sum(), round.is_few_valued());
     round.old.fill(0.0);
     let share = round.share_read(&sum, FLOAT16_STEP);
+    assert!(is_warned_of || share < 0.005, "{share} of the update was read");
+}
+
+/// Site 0 trains a float32 tensor whose weights have all sizes around `scale`.
+fn on_spread_weights(scale: f64, train: impl Fn(f64, &mut SmallRng) -> f64) -> Round {
+    let (mut round, rng) = (Round::new(Format::Float32, 1.0, |old, _| old), &mut SmallRng::seed_from_u64(1));
+    round.old = (0..LEN).map(|_| narrow(scale * normal(rng))).collect();
+    round.updates[0] = round.old.iter().map(|&old| narrow(narrow(train(old, rng)) - old)).collect();
+    round
+}
+
+/// The root mean square of site 0's noise, as a share of each moved value's `gap`. Noise that fills the gaps has 0.29.
+fn noise_over(round: &Round, gap: impl Fn(f64, f64) -> f64) -> f64 {
+    let elements = round.sent_by(0).into_iter().zip(round.old.iter().zip(&round.updates[0]));
+    let moved = elements.filter(|(_, (_, update))| **update != 0.0);
+    let shares = Vec::from_iter(moved.map(|(sent, (&old, &update))| (sent - update) / gap(old, update)));
+    norm(values(&shares)) / (shares.len() as f64).sqrt()
+}
+
+#[test]
+fn a_difference_in_half_precision_is_hidden_and_so_is_an_update_that_was_rounded_to_it() {
+    for (bits, least) in [(7, 0.0), (10, 0.5f64.powi(24))] {
+        let gap = |value: f64| gap_at(value, bits).max(least);
+        let half = |value: f64| rounded(value, gap(value));
+        let difference = on_spread_weights(0.05, |old, rng| old + half(old + 0.02 * normal(rng)) - half(old));
+        let compressed = on_spread_weights(0.05, |old, rng| old + half(0.02 * normal(rng)));
+        let noises = [
+            noise_over(&difference, |old, it| gap(old + it).max(gap(it))),
+            noise_over(&compressed, |_, it| gap(it)),
+        ];
+        assert!(noises.iter().all(|noise| (0.27..0.31).contains(noise)), "{bits} bits: {noises:?}");
+    }
+}
+
+#[test]
+fn ordinary_steps_and_round_ones_are_not_taken_for_half_precision() {
+    let steps: [fn(&mut SmallRng) -> f64; 5] = [
+        |rng| 1e-2 * normal(rng),
+        |rng| 1e-6 * normal(rng),
+        |_| BFLOAT16_STEP,
+        |_| 0.375,
+        |rng| f64::from(rng.random_range(-4..=4)) / 8.0,
+    ];
+    for (scale, step) in [0.0, 1e-3, 0.05, 1.0, 300.0].into_iter().flat_map(|it| steps.map(|step| (it, step)))
+    {
+        let round = on_spread_weights(scale, |old, rng| old + step(rng));
+        let noise = noise_over(&round, |old, it| gap_at(old.abs() + it.abs(), 23).max(1e-12));
+        assert!(noise < 0.31, "{noise} on weights of {scale}");
+    }
+}
+
+/// Lion takes such steps, and so does a fresh AdamW at first. The old weights are public, so the decay hides nothing.
+#[test]
+fn signs_under_a_weight_decay_are_few_valued_and_other_decaying_updates_are_not() {
+    for decay in [0.1, 1.0, 10.0] {
+        let is_few_valued = |step: fn(&mut SmallRng) -> f64| {
+            on_spread_weights(1.0, |old, rng| old - 1e-3 * (step(rng) + decay * old)).is_few_valued()
+        };
+        assert!(is_few_valued(|rng| normal(rng).signum()), "a decay of {decay}");
+        assert!(is_few_valued(|rng| (0..4).map(|_| normal(rng).signum()).sum()), "a decay of {decay}");
+        assert!(!is_few_valued(normal) && !is_few_valued(|_| 0.0) && !is_few_valued(|_| 3.0));
+        assert!(!is_few_valued(|rng| if rng.random_bool(0.1) { normal(rng) } else { 0.0 }));
+        assert!(!is_few_valued(|rng| if rng.random_bool(0.55) { normal(rng) } else { 0.0 }));
+    }
+}
+
+/// The trainer rounds its update to four decimals, which leaves it hundreds of values.
+#[test]
+#[should_panic(expected = "known issue: values-show-in-sum")]
+fn an_update_on_a_grid_that_is_no_number_format_is_hidden_or_warned_of() {
+    let mut round =
+        Round::new(Format::Float32, FLOAT32_STEP, |old, rng| old + rounded(0.02 * normal(rng), 1e-4));
+    let (sum, is_warned_of) = (round.opened_sum(), round.is_few_valued());
+    round.old.fill(0.0);
+    let share = round.share_read(&sum, 1e-4);
     assert!(is_warned_of || share < 0.005, "known issue: values-show-in-sum: {share} of the update was read");
 }
 

@@ -59,6 +59,7 @@ fn a_site_that_wraps_a_sum_whenever_it_can_buys_ever_fewer_repeats() {
             }
         });
     }
+    assert_eq!(alliance.repeats.remove(0), (1, RepeatCause::NoBound));
     assert!(alliance.repeats.len() > 3 && alliance.repeats.iter().all(|it| it.1 == RepeatCause::Wrapped));
     alliance.assert_accurate(8);
 }
@@ -232,10 +233,12 @@ fn a_site_that_swings_the_median_report_buys_ever_fewer_repeats() {
     for (weight, frozen, limit) in
         [(100, 0, 1.0), (1, 1200, 1.0), (1, 1200, 1e4), (1, 1200, 1e6), (1, 1200, 1e8)]
     {
-        let mut alliance = Alliance::new(&[weight; 4], &[1100, frozen], limit);
+        // Under the largest limit the small steps are next to nothing, and the sum of a lone large one would stay closed.
+        let (small, large) = if limit < 1e8 { (3, 1) } else { (5, 3) };
+        let mut alliance = Alliance::new(&vec![weight; small + large], &[1100, frozen], limit);
         alliance.terms.clip_norm = ClipNorm::None;
-        let trainers =
-            alliance.trainers(|task, tensor| [1e-6, 1e-6, 1e-6, 1e-3][task.site] * f64::from(tensor == 0));
+        let trainers = alliance
+            .trainers(|task, tensor| f64::from(tensor == 0) * if task.site < small { 1e-6 } else { 1e-3 });
         for _ in 0..200 {
             alliance.save_with(&trainers, |task, encoding, sent| {
                 sent.marks[1] = 1;
@@ -291,7 +294,8 @@ fn a_tensor_that_moves_only_now_and_then_keeps_its_plan_in_between() {
 #[should_panic(expected = "known issue: rounding-room")]
 fn a_light_site_can_prove_no_more_than_its_share_of_the_bound() {
     let mut alliance = Alliance::new(&[1, 1000, 1000, 1000, 1000, 1000], &[100_000], 1.0);
-    alliance.terms.precision = 0.3;
+    // The mean is half of this bound.
+    (alliance.terms.precision, alliance.terms.clip_norm) = (0.3, ClipNorm::Fixed(0.044));
     let (trainers, excess) = (alliance.trainers(|_, _| 1e-4), std::cell::Cell::new(0.0));
     for _ in 0..12 {
         alliance.save_with(&trainers, |_, encoding, _| {

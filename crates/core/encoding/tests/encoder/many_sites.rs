@@ -148,12 +148,12 @@ fn updates_that_cancel_are_repeated_more_finely_until_their_mean_is_accurate() {
 }
 
 #[test]
-fn trainers_at_the_signed_limit_are_clipped_from_the_second_round_and_cost_none() {
+fn trainers_at_the_signed_limit_are_clipped_in_every_version_and_cost_only_the_first_round() {
     let mut study = Study::new(400, Small, &[tensor(Normal, 20_000, 2e-3)], 4);
     study.exaggerate = (3, 1e9);
     for version in 1..=25 {
         let (saved, repeats) = study.save();
-        assert!(repeats == 0 && (version == 1 || saved.outliers() == 3), "version {version}");
+        assert!(repeats == usize::from(version == 1) && saved.outliers() == 3, "version {version}");
     }
     assert!(study.alliance.encoding().bound() < 65.0 * 2e-3 * 20_000f64.sqrt());
 }

@@ -182,6 +182,8 @@ fn a_round_that_the_last_release_began_with_another_bound_is_not_opened() {
     deal(&mut rig, &[60; 5]);
     rig.upgrade();
     rig.seal_with(0..5);
+    // With an outlier, the round would be repeated before it reached the gate.
+    rig.updates.clear();
     assert_eq!(rig.conclude(), Decision::Abort(AbortReason::RetryRule));
     assert!(saves(&mut rig, &[60; 5], 0..5));
 }
