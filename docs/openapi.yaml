@@ -1014,7 +1014,7 @@ components:
         repeats_a_saved_step: {type: boolean}
         changed_terms:
           description: What may make a site count otherwise than in an opened sum
-          enum: [weights, idle_sites, unrecorded, null]
+          enum: [weights, idle_sites, unrecorded, training, null]
     Metrics:
       description: An evaluation pooled over three sites or more.
       type: object

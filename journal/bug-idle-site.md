@@ -20,7 +20,8 @@ Since [the gate](one-gate.md) counts idle sites, a site that moved in a lost sum
 
 **The way on.** The root signs a waiver for every site of the opened sum, or a permit for a lower cap. [The runbook](../docs/runbook.md#unequalweights) has both. A study that counts only three sites needs a fourth.
 
-**The planned fix.** There is none.
+**Why a proof by the heavy site would not do (K118).** It could prove that it moved, which would end the attack by that site. But the idle one may as well be a light site. The sum of 80 and five times 2 is then truly lopsided, and must stay closed.
+To find that site, every site would have to prove that it moved, which names the idle ones and so publishes their updates. A hostile site could also pass any such proof with a step of next to nothing. So the study can only wait, and [`status` now says why](bug-idle-wait-unexplained.md).
 
 **The tests.** `an_idle_site_cannot_hold_the_retry_of_an_opened_sum` and `an_idle_site_cannot_hold_a_study_that_has_a_least_cap` in [`heavy_sites.rs`](../crates/core/ledger/tests/ledger/heavy_sites.rs) have ten rounds of ten aborted.
 The two tests after them show that the root can end it, and that the heavy site's group may not sit out.

@@ -4,7 +4,7 @@
 
 **How it shows.** An independent review found it. Three of four sites moved the model by 1e-7, and the fourth by 1e-3. Another hospital read that site's update from the first version, with a cosine of 1.000000.
 
-**The cause.** Any update that is not zero counts as a move. In a study's first round no bound has been learned, so the large update is not scaled down either.
+**The cause.** Any update that is not zero counts as a move. The default bound leaves an outlier 45 times as large as the others, which is still most of the sum.
 
 **What was considered.** The size histograms show such a round before its sum is opened, so the leader could abort it. But one site could then stop every round by sending a large update, and the masks hide which site that is.
 
@@ -18,6 +18,9 @@ Among 16 sites of which one was half as large as the rest, the sum was that site
 A floor under the median would not cure it, since whatever hides a large site from the others also lets a coordinator hide the others from a small one. So clipping must never leave a larger update smaller than another.
 `no_bound_and_no_median_let_a_lying_coordinator_pick_out_the_smallest_site` in [`encoding/clipping.rs`](../crates/core/encoding/tests/encoder/clipping.rs) failed with that fix, and now guards the rule.
 
-**The planned fix.** There is none. `clip_norm = "median"` scales every large update down, and [differential privacy](../docs/privacy.md) bounds the leak.
+**A third attempt (K115)** kept a sum closed if its size reports were lopsided, as we do for weights. 33 of the encoder's 158 tests then failed. Honest studies stopped for good, such as one with a main hospital that takes larger steps, and so did small studies with one broken trainer. The masks hide which site to mend, so we did not keep it.
+
+**Why no fix is left.** If the true mean is nearly one site's update, a study can save it, save another step, or save none. The first is this leak, the second is a wrong answer unless the charter asks for it, and the third lets any one site stop the study unnamed.
+`clip_norm = "median"` scales every large update down, and [differential privacy](../docs/privacy.md) bounds the leak.
 
 **The test.** `test_a_version_is_not_the_update_of_the_one_site_whose_step_dwarfs_the_others` in [`test_open_sums.py`](../python/tests/test_open_sums.py).

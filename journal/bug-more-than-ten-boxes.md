@@ -1,4 +1,4 @@
-# A hung trainer holds a round for more than ten time boxes if those are very short
+# A hung trainer holds a round for more than ten time boxes if no other site can take its place
 
 **This bug is open.** The case that first showed it is fixed.
 
@@ -10,9 +10,11 @@ So a retry that had its quorum lasted 20 boxes of 1 s. With a model of 80 MB, th
 **What is fixed.** A round that has its quorum now ends at the closing rule's limit, which is ten boxes or ten times its time to the quorum, and at least 3 s. The sites that have delivered show how long a transfer takes, so such a round needs no further allowance.
 We had planned to let a site say whether its transfer makes progress, but a hostile site could just say so. The cost is one round for a retry that needs a site which is more than ten times as slow as the quorum.
 
+The same limit now ends a round that lacks its quorum, if most of its sites have delivered and others stand by for the late ones (K63). With boxes of 1 s that takes 10 s in place of 20.
+
 **What remains.**
 
-- A round that lacks its quorum still has the least wait. Without it, a short box would lose a round to every pause of a few seconds.
+- Any other round that lacks its quorum still has the least wait. Without it, a short box would lose a round to every pause of a few seconds.
 - So does a round in which a node has failed, since that must cost no site its work, and one that follows an abort for lopsided weights. So does every round in format 6.
 - A site that nobody can replace gets twice the usual wait in the next attempt, and twice as long again each time that it has run the wait out. This cannot be avoided. Until the eleventh box, the leader sees the same of a hung site as of one that takes eleven boxes. A rule that always gives up on the first never saves a version with the second.
 
@@ -20,5 +22,5 @@ We had planned to let a site say whether its transfer makes progress, but a host
 
 **A second review** ran real processes with boxes of 0.3 s. A retry that needed a hung site ended after 3 s, and the next after 40 s, as described above. A slow site, two that were slow in turn, and a slow one that balanced the weights each cost one round and were then counted. It found no fault.
 
-**The tests.** `a_hung_trainer_holds_a_retry_that_has_its_quorum_for_ten_boxes_at_most_however_short_they_are` in [the ledger's `late_sites.rs`](../crates/core/ledger/tests/ledger/late_sites.rs) shows the fix.
+**The tests.** `a_hung_trainer_holds_a_retry_that_has_its_quorum_for_ten_boxes_at_most_however_short_they_are` in [the ledger's `late_sites.rs`](../crates/core/ledger/tests/ledger/late_sites.rs) shows the fix, and so does `short_boxes_give_a_hung_trainer_no_more_time_if_another_site_stands_by`.
 `a_hung_trainer_holds_a_round_that_lacks_its_quorum_for_ten_boxes_at_most_however_short_they_are` in [its `open_bugs.rs`](../crates/core/ledger/tests/ledger/open_bugs.rs) is expected to fail.

@@ -10,4 +10,7 @@ With differential privacy, 15 of 100 sites [ruined the sepsis model](bug-poison-
 
 **Why no fix is possible.** The masks hide each update, which is their purpose, so nothing can compare one with the others. An honest hospital with unusual records could also send exactly the same update. `clip_norm = "median"` limits how far one site moves a version, and a `--validate` command can reject a version that has become worse.
 
+**What limits the harm (K106).** [The first round now has a bound too](bug-first-round-unclipped.md). We also tried `"median"` as the default, in a NumPy replay of honest sites with 100 to 3,000 samples whose steps grow with the root of that number.
+Among 3, 5 and 12 sites, the step was typically 26%, 36% and 41% away from the weighted mean. Flipped signs pass that bound anyway, so the default stays.
+
 **The tests** are `test_an_update_with_its_signs_flipped_is_not_counted` and `test_one_sites_false_loss_is_not_pooled` in [`test_open_steps.py`](../python/tests/test_open_steps.py).

@@ -17,6 +17,9 @@ It was not kept. The root's key would be needed after ordinary failures, to hide
 - Updates are masked in place, so each site needs memory for a second copy.
 - A round would count an update that was trained in an earlier round. The requirements forbid that, and both checkers take it for a late update.
 
-Until then, [differential privacy](../docs/privacy.md) bounds the leak.
+A masked fingerprint of each update would tell the nodes whether any had changed, and not whose. But a trainer that shuffles its records or has a time box never sends the same update twice, so this comes to the attempt above. The agent never sees the records, and cannot tell a new shuffle from a new record.
+So each cure that we know breaks the promise of progress, the one that no unmasked update is stored, or the one that no update enters another round.
+
+Meanwhile, [differential privacy](../docs/privacy.md) bounds the leak.
 
 **The test.** `an_aborted_sum_is_not_opened_again_once_a_record_has_been_replaced` in [the ledger's `open_bugs.rs`](../crates/core/ledger/tests/ledger/open_bugs.rs).

@@ -10,4 +10,6 @@ A majority of the replicas and a quorum of sites run, and yet no version comes u
 **Why no fix is possible.** The earlier sum has been seen, and the next must be the exact mean of its sites. If it lacks one site, the difference is that site's update. So the study must either wait or reveal it. Release 0.2.0 [revealed it after a deadline](bug-retry-exemptions.md), which was worse.
 The check tries every set of the running sites at each wait, and has found none that was safe. `status` names the sites and prints the waiver's command. A study with three or more sites to spare goes on by itself after one aborted sum.
 
+**Why the charter does not sign `--same-sites` ahead (K108).** Going back needs the root's signature anyway, and `study restore --waiver` takes both at once, so it would save no visit. It would not cover a missing site either.
+
 **The test.** `test_a_study_with_no_site_to_spare_goes_on_after_going_back_without_a_waiver` in [`test_going_back.py`](../python/tests/test_going_back.py). The episodes `retry-deadline` and `retry-with-a-waiver` of the check play the missing site.

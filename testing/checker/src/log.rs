@@ -81,6 +81,9 @@ pub enum Event {
         weight_cap: Option<u64>,
         weights: BTreeMap<String, u64>,
     },
+    CapRestored {
+        weight_cap: Option<u64>,
+    },
     CohortFormed(Cohort),
     Accepted(Acceptance),
     Refused {

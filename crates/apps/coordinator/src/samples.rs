@@ -180,6 +180,7 @@ fn documents() -> Samples {
         CapAllowed { permit, by },
         CapLowered { round, weight_cap, weights },
         CapRaised { round, weight_cap, weights },
+        CapRestored { round, weight_cap },
         Invited { round, base_version, quorum, sites },
         CohortFormed { round, context, sites, holders, threshold, neighbours },
         Withdrew { round, site, cause },

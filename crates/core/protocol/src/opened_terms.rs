@@ -5,6 +5,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use wardround_identity::Digest;
+use wardround_plan::ClipNorm;
 use wardround_secagg::retry::{OpenedUpdates, Rule, UpdateSums, Updates, WeightHistory};
 
 use crate::{Charter, Risk, capped};
@@ -27,12 +29,24 @@ pub enum OpenedSum {
         /// How many of the sites with a weight did not move. In a scoring round that is all of them. Format 8 did not count
         /// them, so a retry's count is taken for that of a sum which it had opened and not saved.
         idle: Option<u32>,
+        training: Training,
     },
     /// An older release has kept only the set.
     Unrecorded {
         /// Release 0.2.0 or 0.3.0 may have cut one tensor of an outlier, by any amount.
         may_be_cut: bool,
     },
+}
+
+/// How the sites of one sum were told to train, and whether one of them was clipped as an outlier.
+///
+/// Another learning rate scales every update but the clipped ones, which stay at the bound. So two such sums can be combined
+/// into the clipped sites' part, or into the others'.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Training {
+    /// The hash of the trainers' settings, cut short.
+    settings: [u8; 16],
+    pub has_outlier: bool,
 }
 
 /// The next sum on a model, as far as it is known.
@@ -42,9 +56,32 @@ pub struct NextSum<T> {
     pub cap: Option<u32>,
     /// `None` until the size reports have shown it.
     pub idle: Option<u32>,
+    pub training: Training,
+    /// It makes no version.
+    pub is_scoring: bool,
+}
+
+impl Training {
+    pub fn new(trainer_settings: &str, has_outlier: bool) -> Self {
+        let hash = Digest::of(trainer_settings.as_bytes());
+        Self { settings: *hash.as_bytes().first_chunk().expect("a digest has 32 bytes"), has_outlier }
+    }
+
+    pub fn with_outlier(self, has_outlier: bool) -> Self {
+        Self { has_outlier, ..self }
+    }
 }
 
 impl OpenedTerms {
+    /// Whether the sum at this index and the `next` may differ in how much was clipped off some update, because the sites may
+    /// train otherwise. They may in any repeated step, since `task.step` is another by then, and perhaps their code.
+    pub fn may_be_rescaled(&self, index: usize, next: Training, charter: &Charter) -> bool {
+        let OpenedSum::Recorded { training, .. } = self.sums[index] else { return false };
+        let clips_all = matches!(charter.limits.clip_norm, ClipNorm::Median { .. } | ClipNorm::Fixed(_));
+        (clips_all || training.has_outlier || next.has_outlier)
+            && (index < self.saved as usize || training.settings != next.settings)
+    }
+
     /// Adds the weighing of updates to the `rule` for these opened `sets`. `number` gives a site's number in the `history`.
     pub fn weigh<T: Ord + Copy>(
         &self,
@@ -57,19 +94,24 @@ impl OpenedTerms {
         if !charter.has_exact_updates() {
             return rule;
         }
+        let mut earlier_step = None;
         let sum = |(index, (terms, sites)): (u32, (&OpenedSum, BTreeSet<T>))| match *terms {
-            OpenedSum::Recorded { period, cap, idle } => {
-                let weigh = |site| Some((site, capped(history.weight(number(site)?, period)?, cap)));
-                let has_new_key =
-                    |site: &T| number(*site).is_some_and(|it| history.has_new_key_since(it, period));
-                let reblurred = sites
-                    .iter()
-                    .copied()
-                    .filter(|site| !charter.blur.is_empty() && has_new_key(site))
-                    .collect();
-                let sum = Updates::new(sites.into_iter().filter_map(weigh).collect(), idle);
+            OpenedSum::Recorded { period, cap, idle, .. } => {
+                let weigh = |&site: &T| Some((site, capped(history.weight(number(site)?, period)?, cap)));
+                let has_new_blur = |site: &T| {
+                    !charter.blur.is_empty()
+                        && number(*site).is_some_and(|it| history.has_new_key_since(it, period))
+                };
+                let is_rescaled = self.may_be_rescaled(index as usize, next.training, charter);
+                let altered =
+                    sites.iter().copied().filter(|site| is_rescaled || has_new_blur(site)).collect();
+                let sum = Updates::new(sites.iter().filter_map(weigh).collect(), idle);
+                // A sum of zeros that was not saved has led nowhere.
+                if !sum.is_zero() || index + 1 == self.saved && !sum.weights.is_empty() {
+                    earlier_step = Some((sites, sum.is_zero()));
+                }
                 let is_repeated = index < self.saved;
-                (!sum.is_zero()).then_some(OpenedUpdates::Known(Updates { is_repeated, reblurred, ..sum }))
+                (!sum.is_zero()).then_some(OpenedUpdates::Known(Updates { is_repeated, altered, ..sum }))
             }
             OpenedSum::Unrecorded { may_be_cut } => Some(OpenedUpdates::Unknown {
                 sites,
@@ -77,9 +119,13 @@ impl OpenedTerms {
             }),
         };
         let sums = (0..).zip(self.sums.iter().zip(sets)).filter_map(sum);
+        let mut sums = UpdateSums::new(sums, charter.accepts(Risk::DominantSite));
+        if let Some((sites, was_zero)) = earlier_step.filter(|_| !next.is_scoring) {
+            sums = sums.in_step_with(sites, was_zero);
+        }
         let weights =
             next.weights.into_iter().map(|(site, weight)| (site, capped(weight, next.cap))).collect();
-        rule.weighing(UpdateSums::new(sums, charter.accepts(Risk::DominantSite)), weights, next.idle)
+        rule.weighing(sums, weights, next.idle)
     }
 }
 

@@ -56,6 +56,8 @@ pub enum ChangedTerms {
     IdleSites,
     /// An older release opened a sum, and kept too little of it.
     Unrecorded,
+    /// The sites may train otherwise, which would change all updates but those that are clipped.
+    Training,
 }
 
 impl RetryWaiver {
@@ -102,6 +104,11 @@ impl fmt::Display for RetryWait {
             Some(ChangedTerms::IdleSites) => {
                 "Some site has submitted the model unchanged, and nobody knows which. If it trained in another sum on this \
                  model, the two would differ by its update. "
+            }
+            Some(ChangedTerms::Training) => {
+                "Some update may be clipped, and the sites may train otherwise than for an earlier sum on this model, because \
+                 the study has gone back or has other [settings]. The two sums could then show a clipped site's update. If \
+                 only the settings have changed, the study goes on by itself once they are amended back. "
             }
             Some(ChangedTerms::Unrecorded) => {
                 "An older release opened a sum on this model, and did not record how each site counted in it. So a new sum \

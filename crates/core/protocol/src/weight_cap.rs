@@ -96,18 +96,16 @@ impl Charter {
     /// retry rule, as if they were on one model.
     pub fn may_raise_cap(&self, cap: u32, weights: &[u32], idle: u32) -> bool {
         let higher = self.needed_cap(None, weights.iter().copied());
-        let under =
-            |cap| Updates::new((0..).zip(weights.iter().map(|&it| capped(it, cap))).collect(), Some(idle));
-        let (before, after): (Updates<u32>, _) = (under(Some(cap)), under(higher));
-        let mut movers = Vec::from_iter(after.weights.values().copied());
-        movers.sort_unstable();
-        // At worst the idle sites are the next after the heaviest.
-        let heaviest = movers.pop();
-        movers.truncate(movers.len().saturating_sub(idle as usize));
         higher.is_none_or(|higher| higher > cap)
-            && before != after
-            && !is_lopsided(movers.into_iter().chain(heaviest))
-            && !UpdateSums::new([OpenedUpdates::Known(before)], false).expose_a_site(&after, &BTreeSet::new())
+            && weights.iter().any(|&weight| weight > cap)
+            && is_balanced(higher, weights, idle)
+            && !shows_a_site(Some(cap), higher, weights, idle)
+    }
+
+    /// Whether sites with these declared weights could be counted under the cap that the last version had `then`, and
+    /// counting them under the one that the study has `now` would show one of them.
+    pub fn should_keep_cap(&self, then: Option<u32>, now: Option<u32>, weights: &[u32], idle: u32) -> bool {
+        then != now && is_balanced(then, weights, idle) && shows_a_site(then, now, weights, idle)
     }
 
     /// Checks that the root has signed for a cap this low, in the charter or in a permit that the caller has verified.
@@ -121,6 +119,23 @@ impl Charter {
             Some(_) => Ok(()),
         }
     }
+}
+
+/// Whether a sum with these declared weights may be opened under this cap, whichever of its sites are the `idle` ones.
+fn is_balanced(cap: Option<u32>, weights: &[u32], idle: u32) -> bool {
+    let mut movers = Vec::from_iter(weights.iter().map(|&weight| capped(weight, cap)));
+    movers.sort_unstable();
+    // At worst the idle sites are the next after the heaviest.
+    let heaviest = movers.pop();
+    movers.truncate(movers.len().saturating_sub(idle as usize));
+    !is_lopsided(movers.into_iter().chain(heaviest))
+}
+
+/// Whether the same sites' sums under two caps could be combined into little more than one site's update.
+fn shows_a_site(one: Option<u32>, other: Option<u32>, weights: &[u32], idle: u32) -> bool {
+    let under =
+        |cap| Updates::new((0u32..).zip(weights.iter().map(|&it| capped(it, cap))).collect(), Some(idle));
+    UpdateSums::new([OpenedUpdates::Known(under(one))], false).expose_a_site(&under(other), &BTreeSet::new())
 }
 
 impl Statement for CapPermit {

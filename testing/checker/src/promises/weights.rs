@@ -12,7 +12,7 @@ use crate::record::Request;
 pub fn check(run: &Run, found: &mut Findings) {
     let declared = declared(run);
     // The cap of the first sum that was opened on each step, which a restore leads back to.
-    let (mut step, mut step_of_version, mut cap_of_step) = (0, BTreeMap::new(), BTreeMap::new());
+    let (mut step, mut step_of_version, mut cap_of_step) = (0u64, BTreeMap::new(), BTreeMap::new());
     let (mut lowest, mut accepted, mut is_waived, mut accepts_any) =
         (u64::MAX, BTreeMap::new(), false, false);
     // For each step, its opened sums and the sites that waivers name.
@@ -54,6 +54,16 @@ pub fn check(run: &Run, found: &mut Findings) {
                     "line {seq} changes the cap after a sum was opened"
                 );
                 lowest = higher;
+            }
+            Event::CapRestored { weight_cap } => {
+                lowest = weight_cap.unwrap_or(u64::MAX);
+                let before = step.checked_sub(1).and_then(|before| cap_of_step.get(&before));
+                require!(
+                    found,
+                    "weights.cap_called_for",
+                    before == Some(&lowest) && !cap_of_step.contains_key(&step),
+                    "line {seq} does not go back to the last version's cap, or comes after an opened sum"
+                );
             }
             Event::CapLowered { round, weight_cap, weights } => {
                 let are_true =

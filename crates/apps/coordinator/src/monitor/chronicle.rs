@@ -109,6 +109,9 @@ fn tell(Line { seq, at, study: name, event, .. }: Line, began: &mut BTreeMap<Nam
         Event::CapRaised { round, weight_cap, .. } => {
             info!(seq, study, round, weight_cap, "raised the cap on weights")
         }
+        Event::CapRestored { round, weight_cap } => {
+            info!(seq, study, round, weight_cap, "went back to the last version's cap on weights")
+        }
         Event::CapLowered { round, weight_cap, .. } => {
             info!(seq, study, round, weight_cap, "lowered the cap on weights")
         }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use wardround_identity::Name;
 use wardround_plan::Clipping;
-use wardround_protocol::{Charter, OpenedSum, OpenedTerms, capped};
+use wardround_protocol::{Charter, OpenedSum, OpenedTerms, Training, capped};
 use wardround_secagg::retry::Rule;
 
 use super::OpenedSums;
@@ -27,7 +27,7 @@ impl OpenedSums {
     }
 
     /// `learned` is how the study would clip its next update.
-    pub fn begin_format_9(&mut self, learned: Clipping, charter: &Charter) {
+    pub fn begin_format_9(&mut self, learned: Clipping, trainer_settings: &str, charter: &Charter) {
         let last = self.eras.len() - 1;
         let unrecorded = |clipping: Option<Clipping>| OpenedSum::Unrecorded {
             may_be_cut: charter.read_from.is_some() && clipping.is_some_and(|it| it.is_fixed),
@@ -41,13 +41,14 @@ impl OpenedSums {
         let era = self.eras.get_mut(last);
         let (period, cap) = (self.weights.history.note(&era.weights), era.weight_cap);
         let has_only_scored = era.scorings as usize == era.opened.len();
+        let training = Training::new(trainer_settings, era.clipping.is_some_and(|it| it.is_fixed));
         era.terms.saved = 0;
         for (index, (terms, sites)) in era.terms.0.sums.iter_mut().zip(&era.opened).enumerate() {
             let weighed = era.weights.keys().filter(|&&site| sites.contains(site)).count();
             if has_only_scored {
-                *terms = OpenedSum::Recorded { period, cap, idle: Some(sites.len() as u32) };
+                *terms = OpenedSum::Recorded { period, cap, idle: Some(sites.len() as u32), training };
             } else if index >= era.outdated as usize && weighed == sites.len() {
-                *terms = OpenedSum::Recorded { period, cap, idle: None };
+                *terms = OpenedSum::Recorded { period, cap, idle: None, training };
             }
         }
         // Going back made that release forget what it had learned for the last era.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use wardround_identity::Name;
 use wardround_plan::Clipping;
-use wardround_protocol::{Charter, OpenedSum};
+use wardround_protocol::{Charter, OpenedSum, Training};
 
 use super::{OpenedSums, Outlook};
 use crate::Roster;
@@ -18,6 +18,7 @@ pub(crate) struct ReviewedSum<'a> {
     pub idle: u32,
     /// How they were clipped. It is `None` in a scoring round.
     pub clipping: Option<Clipping>,
+    pub training: Training,
 }
 
 /// The record of opened sums forbids this one.
@@ -34,7 +35,7 @@ impl OpenedSums {
         charter: &Charter,
         roster: &Roster,
     ) -> Result<Vec<u32>, Forbidden> {
-        let ReviewedSum { sites, weights, idle, clipping } = sum;
+        let ReviewedSum { sites, weights, idle, clipping, training } = sum;
         let is_clipped_alike = |clipping| {
             let clipping = Clipping { is_fixed: false, ..clipping };
             Clipping { is_fixed: false, ..self.next_clipping(clipping, charter, roster) } == clipping
@@ -42,16 +43,17 @@ impl OpenedSums {
         if !clipping.is_none_or(is_clipped_alike) {
             return Err(Forbidden);
         }
-        if !self.rule(Outlook { idle: Some(idle), ..Outlook::default() }, charter, roster).allows(sites) {
-            *self.refused_idle = Some(idle);
+        let outlook = Outlook { weights: &[], idle: Some(idle), training, is_scoring: clipping.is_none() };
+        if !self.rule(outlook, charter, roster).allows(sites) {
+            *self.refused = Some((idle, training.has_outlier));
             return Err(Forbidden);
         }
         self.note_keys(charter, roster);
         let (period, cap) = (self.weights.history.note(&weights), self.weight_cap());
         self.note_opened(sites, weights, clipping, roster);
-        *self.refused_idle = None;
+        *self.refused = None;
         let sums = &mut self.newest_era().terms.sums;
-        sums.push(OpenedSum::Recorded { period, cap, idle: Some(idle) });
+        sums.push(OpenedSum::Recorded { period, cap, idle: Some(idle), training });
         // A sum of format 8 has no count. It takes that of the next sum of updates for good, or it would match every later one.
         let count = |sum: &mut OpenedSum| match sum {
             OpenedSum::Recorded { idle: recorded, .. } if clipping.is_some() => *recorded.get_or_insert(idle),
@@ -80,6 +82,18 @@ impl OpenedSums {
 
     /// How many sites were idle in the last sum, if the gate has kept it closed. The next is likely to have as many.
     pub fn refused_idle(&self) -> Option<u32> {
-        *self.refused_idle
+        self.refused.map(|(idle, _)| idle)
+    }
+
+    pub fn has_refused_an_outlier(&self) -> bool {
+        self.refused.is_some_and(|(_, has_outlier)| has_outlier)
+    }
+
+    /// A sum had at least so many idle sites, and did not even reach the gate. If the rule limits the choice of sites, it must
+    /// allow for them, or the leader would choose the same sites for ever.
+    pub fn expect_idle(&mut self, idle: u32, charter: &Charter, roster: &Roster) {
+        if self.protected_sites(charter, roster).is_some_and(|sites| !sites.is_empty()) {
+            *self.refused = Some((idle, false));
+        }
     }
 }

@@ -40,7 +40,8 @@ pub(crate) struct OpenedSums {
     restored_at: Option<Time>,
     /// The clipping that the study learned for its last era, which may have no opened sum to take it from.
     last_learned: Since9<Clipping>,
-    refused_idle: Since9<Option<u32>>,
+    /// If the last sum was kept closed, how many of its sites were idle, and whether it had an outlier.
+    refused: Since9<Option<(u32, bool)>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -69,7 +70,7 @@ impl OpenedSums {
             weights: Weights::default(),
             restored_at: None,
             last_learned: Since9::default(),
-            refused_idle: Since9::default(),
+            refused: Since9::default(),
         }
     }
 
@@ -204,7 +205,7 @@ impl OpenedSums {
     }
 
     fn add_version(&mut self, era: usize) {
-        *self.refused_idle = None;
+        *self.refused = None;
         self.setbacks.push(self.setbacks.len().wrapping_sub(era));
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use wardround_identity::Name;
-use wardround_protocol::{ChangedTerms, Charter, NextSum, OpenedSum};
+use wardround_protocol::{ChangedTerms, Charter, NextSum, OpenedSum, Training};
 use wardround_secagg::retry::{Rule, SiteSet};
 
 use super::{Era, OpenedSums};
@@ -16,6 +16,8 @@ pub(crate) struct Outlook<'a> {
     pub weights: &'a [Option<u32>],
     /// How many of its sites do not move. With `None`, the rule allows each set that some count could make safe.
     pub idle: Option<u32>,
+    pub training: Training,
+    pub is_scoring: bool,
 }
 
 impl OpenedSums {
@@ -25,9 +27,21 @@ impl OpenedSums {
     }
 
     /// The rule for a step from the version at this index of the study's list.
-    pub fn rule_at<'a>(&self, index: usize, charter: &Charter, roster: &'a Roster) -> Rule<&'a Name> {
+    pub fn rule_at<'a>(
+        &self,
+        index: usize,
+        training: Training,
+        charter: &Charter,
+        roster: &'a Roster,
+    ) -> Rule<&'a Name> {
         let era = &self.eras[self.era_number(index)];
-        self.weigh(era, era.rule_for_sets(charter, roster), Outlook::default(), charter, roster)
+        self.weigh(
+            era,
+            era.rule_for_sets(charter, roster),
+            Outlook { training, ..Outlook::default() },
+            charter,
+            roster,
+        )
     }
 
     /// The sites that the rule for the newest version protects. It is `None` if the rule allows every sum.
@@ -48,6 +62,7 @@ impl OpenedSums {
         &self,
         rule: &Rule<&Name>,
         sites: &[&Name],
+        training: Training,
         charter: &Charter,
     ) -> Option<ChangedTerms> {
         let terms = &self.eras[self.newest()].terms;
@@ -56,6 +71,10 @@ impl OpenedSums {
             None
         } else if terms.sums.iter().any(|sum| matches!(sum, OpenedSum::Unrecorded { .. })) {
             Some(ChangedTerms::Unrecorded)
+        } else if (0..terms.sums.len()).any(|index| terms.may_be_rescaled(index, training, charter))
+            && rule.has_changed_sites(sites)
+        {
+            Some(ChangedTerms::Training)
         } else if self.refused_idle().is_some()
             || terms.sums[..terms.saved as usize].iter().any(had_idle_sites)
         {
@@ -81,18 +100,19 @@ impl OpenedSums {
         &self,
         era: &Era,
         rule: Rule<&'a Name>,
-        Outlook { weights, idle }: Outlook,
+        Outlook { weights, idle, training, is_scoring }: Outlook,
         charter: &Charter,
         roster: &'a Roster,
     ) -> Rule<&'a Name> {
-        if era.opened.is_empty() {
+        // A study that keeps its sites has a rule before any sum, and that too must allow for idle sites.
+        if era.opened.is_empty() && self.refused.is_none() {
             return rule;
         }
         let next_weight = |site| weight_in(weights, site).or_else(|| self.weights.dealt.get(&site).copied());
         let weights: BTreeMap<_, _> =
             roster.sites().filter_map(|(name, site)| Some((name, next_weight(site.number)?))).collect();
         let history = (&*self.weights.history, |site| Some(roster.get(site)?.number));
-        let next = NextSum { weights, cap: self.weight_cap_in(era), idle };
+        let next = NextSum { weights, cap: self.weight_cap_in(era), idle, training, is_scoring };
         era.terms.weigh(rule, era.opened.iter().map(|set| names(set, roster)), history, next, charter)
     }
 }

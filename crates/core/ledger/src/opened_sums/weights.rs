@@ -35,6 +35,8 @@ pub(super) struct Weights {
     rises: Since9<u32>,
     /// How many versions the study had when the cap last fell.
     fell_at: Since9<usize>,
+    /// How many versions the study had when a fall was last taken back.
+    fall_undone_at: Since9<Option<usize>>,
 }
 
 impl Weights {
@@ -103,6 +105,32 @@ impl OpenedSums {
             *self.weights.rises += 1;
         }
         rises
+    }
+
+    /// Whether a lopsided cohort lowers the cap. Once that has been in vain, only the sites that deliver do.
+    pub fn lowers_cap_for_cohorts(&self) -> bool {
+        self.weights.fall_undone_at.is_none()
+    }
+
+    /// Goes back to the cap of the last version, if the sites that have delivered do not need another, and the change would
+    /// show one of them. It was then made for sites that are not counted. Returns whether it did.
+    ///
+    /// A fall is taken back only once for each version, or one site could have the cap swing for ever.
+    pub fn restore_cap(&mut self, weights: &[u32], idle: u32, charter: &Charter) -> bool {
+        let Some(before) = self.newest().checked_sub(1) else { return false };
+        let (then, now, versions) = (self.eras[before].weight_cap, self.weights.cap, self.setbacks.len());
+        let has_fallen = capped(u32::MAX, now) < capped(u32::MAX, then);
+        if !self.eras[self.newest()].opened.is_empty()
+            || has_fallen && *self.weights.fall_undone_at == Some(versions)
+            || !charter.should_keep_cap(then, now, weights, idle)
+        {
+            return false;
+        }
+        (self.weights.cap, *self.weights.fell_at) = (then, versions);
+        if has_fallen {
+            *self.weights.fall_undone_at = Some(versions);
+        }
+        true
     }
 
     /// Takes a permit that the root has signed for this study, if it allows a lower cap than the last.

@@ -35,14 +35,15 @@ impl SchedulerContext<'_> {
             && round.batches().all(|(batch, _)| self.liveness.held.contains(batch))
             && (has_waited(1)
                 && (has_waited(1 << overruns.min(MOST_DOUBLINGS)) || self.could_go_on_without(late))
-                || self.has_held_its_quorum_too_long(round, intake, late))
+                || self.is_past_its_limit(round, intake, late))
     }
 
-    /// Whether a round that has its quorum has reached the closing rule's limit, which may come before the least wait ends.
+    /// Whether a round has reached the closing rule's limit, which may come before the least wait ends. One that lacks its quorum
+    /// has that limit only if most of its sites have delivered, and others could replace the late ones.
     ///
     /// The limit does not hold if a node has failed, or in another attempt that needs the same site. So it costs a slow
     /// site or a thin link one round at most.
-    fn has_held_its_quorum_too_long(&self, round: &Round, intake: &Intake, late: &[&Name]) -> bool {
+    fn is_past_its_limit(&self, round: &Round, intake: &Intake, late: &[&Name]) -> bool {
         let age = self.liveness.round_age;
         let quorum_at = self.pace.quorum_at.unwrap_or(age.saturating_sub(self.pace.quiet()));
         let limit = self
@@ -53,14 +54,19 @@ impl SchedulerContext<'_> {
         let has_node_failed =
             self.liveness.since_node_failure.is_some_and(|since| since < age + self.waits.node_failure);
         let is_first_chance = late.iter().all(|site| self.study.rounds().attempts().overruns(site) == 0);
-        intake.accepted.len() >= round.quorum()
+        let has_quorum = intake.accepted.len() >= round.quorum();
+        (has_quorum || late.len() < intake.accepted.len())
             && !has_node_failed
             && self.alarm.has_reached(self.pace.round_age(), self.waits.site_failover)
             && self.alarm.has_reached(self.pace.watched_for(), limit.saturating_add(self.pace.outages()))
             && self.has_been_quiet_for(self.pace.busy_for())
             // An abort for lopsided weights counts no overrun for the late site that would have balanced them.
             && !self.study.rounds().attempts().was_lopsided
-            && (is_first_chance || self.could_go_on_without(late))
+            && if has_quorum {
+ is_first_chance || self.could_go_on_without(late)
+} else {
+ self.could_replace(late, |site| intake.accepted.contains_key(site))
+}
     }
 
     /// The site as the closing rule is to see it.
@@ -82,11 +88,16 @@ impl SchedulerContext<'_> {
 
     /// Whether other online sites, which have let no round on this version down, could make a new round.
     pub(super) fn could_go_on_without(&self, late: &[&Name]) -> bool {
+        self.could_replace(late, |_| false)
+    }
+
+    /// The same, if the earlier misses of some sites are forgiven.
+    fn could_replace(&self, late: &[&Name], is_forgiven: impl Fn(&Name) -> bool) -> bool {
         let others =
             self.study.standings(self.roster, self.liveness.wall_clock).filter(|(name, site, standing)| {
                 *standing == Standing::Clear
                     && (self.liveness.online)(site.number)
-                    && self.study.rounds().attempts().misses(name) == 0
+                    && (self.study.rounds().attempts().misses(name) == 0 || is_forgiven(name))
                     && !late.contains(name)
             });
         self.allowed_set(others.map(|(name, ..)| name)).is_some()

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use wardround_identity::Name;
 use wardround_plan::{Clipping, Forecast};
 use wardround_protocol::release::Format;
-use wardround_protocol::{AbortReason, Event};
+use wardround_protocol::{AbortReason, Event, Training};
 use wardround_secagg::retry::Rule;
 
 use super::Study;
@@ -17,7 +17,16 @@ use crate::{Outcome, Roster, Round};
 impl Study {
     /// The retry rule for the newest version, if the sites do as they did in the last attempt.
     pub(crate) fn retry_rule<'a>(&self, roster: &'a Roster) -> Rule<&'a Name> {
-        self.rule_with(Outlook { idle: self.opened_sums.refused_idle(), ..Outlook::default() }, roster)
+        let (idle, training) = (self.opened_sums.refused_idle(), self.expected_training());
+        self.rule_with(Outlook { idle, training, ..Outlook::default() }, roster)
+    }
+
+    pub(super) fn expected_training(&self) -> Training {
+        self.training(self.opened_sums.has_refused_an_outlier())
+    }
+
+    pub(super) fn training(&self, has_outlier: bool) -> Training {
+        Training::new(&self.settings().trainer_settings, has_outlier)
     }
 
     /// The retry rule at its most hopeful, if that is another: the idle sites move again, and the sites deal the weights that
@@ -30,7 +39,8 @@ impl Study {
         let weights = if self.round().and_then(Round::intake).is_some() { &[] } else { announced };
         let is_another =
             self.opened_sums.refused_idle().is_some() || self.opened_sums.has_other_weights_than(weights);
-        is_another.then(|| self.rule_with(Outlook { weights, idle: None }, roster))
+        let outlook = Outlook { weights, training: self.training(false), ..Outlook::default() };
+        is_another.then(|| self.rule_with(outlook, roster))
     }
 
     /// The rule that a set must keep to be sealed. Nobody knows by then how many of its sites are idle.
@@ -38,14 +48,16 @@ impl Study {
         if format.is_8() {
             return self.opened_sums.rule_of_format_8(&self.charter.body, roster);
         }
-        self.rule_with(Outlook::default(), roster)
+        self.rule_with(Outlook { training: self.training(false), ..Outlook::default() }, roster)
     }
 
     pub(super) fn form_cohort(&mut self, shared: &mut Shared) -> Outcome {
         let weights = self.round().map(Round::dealers_weights).unwrap_or_default();
         if weights.len() >= self.settings().quorum as usize {
             self.raise_cap_for(&weights, shared);
-            self.lower_cap_for(weights, shared);
+            if self.opened_sums.lowers_cap_for_cohorts() {
+                self.lower_cap_for(weights, shared);
+            }
         }
         let (charter, mut plan) = (&self.charter.body, self.forecast().plan.clone());
         if shared.audit.format.is_8() {
@@ -67,8 +79,31 @@ impl Study {
         outcome
     }
 
+    /// Learns from a round whose sum had to stay closed, because too little of these declared weights had moved.
+    pub(super) fn note_kept_closed(
+        &mut self,
+        reason: AbortReason,
+        weights: BTreeMap<Name, u32>,
+        shared: &mut Shared,
+    ) {
+        let trainers = |weights: &BTreeMap<Name, u32>| weights.values().filter(|&&it| it > 0).count() as u32;
+        let all = trainers(&weights);
+        let most_movers = if reason == AbortReason::TooFewMoved {
+            2
+        } else if let Some(lopsided) = self.charter.body.lopsided_among(self.weight_cap(), weights) {
+            let movers = trainers(&lopsided);
+            self.lower_cap_for(lopsided, shared);
+            movers
+        } else {
+            all
+        };
+        if most_movers < all {
+            self.opened_sums.expect_idle(all - most_movers, &self.charter.body, shared.roster);
+        }
+    }
+
     /// Lowers the cap, if these declared weights of the latest round call for that and nothing forbids it.
-    pub(super) fn lower_cap_for(&mut self, weights: BTreeMap<Name, u32>, shared: &mut Shared) {
+    fn lower_cap_for(&mut self, weights: BTreeMap<Name, u32>, shared: &mut Shared) {
         let charter = &self.charter.body;
         if let Some(weight_cap) = charter.needed_cap(self.weight_cap(), weights.values().copied())
             && self.opened_sums.check_cap(weight_cap, self.newest().number, charter, shared.roster).is_ok()
@@ -81,7 +116,7 @@ impl Study {
     /// Asks the holders for the shares that open the sum of the updates, or aborts the round if the gate forbids that. From
     /// this entry on, the sum counts as opened.
     pub(super) fn open(&mut self, held: Forecast, idle_sites: u32, shared: &mut Shared) -> Outcome {
-        let (number, is_scoring) = (self.rounds.last(), self.is_scoring());
+        let (number, is_scoring, training) = (self.rounds.last(), self.is_scoring(), self.training(false));
         let Some(round) = self.rounds.open_mut() else { return Outcome::NoOp };
         let Some((sites, context)) = round.reviewable_sites().zip(round.context()) else {
             return Outcome::NoOp;
@@ -90,7 +125,13 @@ impl Study {
         let is_fixed = context.plan.clipping.is_fixed || held.plan.clipping.is_fixed;
         let clipping = (!is_scoring).then_some(Clipping { is_fixed, ..context.plan.clipping });
         let idle = if is_scoring { sites.len() as u32 } else { idle_sites };
-        let sum = ReviewedSum { sites: &sites, weights, idle, clipping };
+        if self.opened_sums.restore_cap(&Vec::from_iter(weights.values().copied()), idle, &self.charter.body)
+        {
+            shared.audit.record(Event::CapRestored { round: number, weight_cap: self.weight_cap() });
+            return self.abort(number, AbortReason::RetryRule, shared);
+        }
+        let training = training.with_outlier(is_fixed);
+        let sum = ReviewedSum { sites: &sites, weights, idle, clipping, training };
         match self.opened_sums.admit(sum, &self.charter.body, shared.roster) {
             Ok(idle_sites) => {
                 round.open();
@@ -127,7 +168,8 @@ impl Study {
     }
 
     fn rule_with<'a>(&self, outlook: Outlook, roster: &'a Roster) -> Rule<&'a Name> {
-        let idle = if self.is_scoring() { Some(u32::MAX) } else { outlook.idle };
-        self.opened_sums.rule(Outlook { idle, ..outlook }, &self.charter.body, roster)
+        let is_scoring = self.is_scoring();
+        let idle = if is_scoring { Some(u32::MAX) } else { outlook.idle };
+        self.opened_sums.rule(Outlook { idle, is_scoring, ..outlook }, &self.charter.body, roster)
     }
 }

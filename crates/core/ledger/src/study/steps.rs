@@ -328,11 +328,8 @@ impl Study {
         shared: &mut Shared,
     ) -> Outcome {
         let Some(ended) = self.rounds.abort(round, reason, shared) else { return Outcome::NoOp };
-        if reason == AbortReason::OneSiteOutweighs
-            && let Some(weights) =
-                self.charter.body.lopsided_among(self.weight_cap(), ended.accepted_weights())
-        {
-            self.lower_cap_for(weights, shared);
+        if matches!(reason, AbortReason::OneSiteOutweighs | AbortReason::TooFewMoved) {
+            self.note_kept_closed(reason, ended.accepted_weights(), shared);
         }
         shared.audit.record(Event::Aborted { round, reason });
         if reason == AbortReason::RejectedByValidation

@@ -44,7 +44,8 @@ impl Study {
         if self.has_patience_run_out() && self.course.has_amendment() {
             self.scores.renew_patience();
         }
-        self.opened_sums.begin_format_9(self.calibration.clipping(), &self.charter.body);
+        let trainer_settings = self.settings().trainer_settings.clone();
+        self.opened_sums.begin_format_9(self.calibration.clipping(), &trainer_settings, &self.charter.body);
         self.opened_sums.note_keys(&self.charter.body, shared.roster);
     }
 

@@ -74,7 +74,12 @@ impl Study {
             exposed: exposed.into_iter().cloned().collect(),
             version: self.newest().number,
             repeats_a_saved_step: rule.repeats_a_saved_step(),
-            changed_terms: self.opened_sums.changed_terms(&rule, &ready, &self.charter.body),
+            changed_terms: self.opened_sums.changed_terms(
+                &rule,
+                &ready,
+                self.expected_training(),
+                &self.charter.body,
+            ),
         })
     }
 
@@ -85,7 +90,8 @@ impl Study {
         let sites = Vec::from_iter(self.sites_in_good_standing(roster, now).map(|(name, _)| name));
         let (quorum, invite) = (self.settings().quorum as usize, self.settings().invite as usize);
         // A waiver for the same sites names nobody, so it is taken as given.
-        let rule = self.opened_sums.rule_at(index, &self.charter.body, roster).after_saving(0);
+        let rule =
+            self.opened_sums.rule_at(index, self.training(false), &self.charter.body, roster).after_saving(0);
         if sites.len() < quorum || !rule.applies() || self.allowed_sets(&rule, sites.clone()).next().is_some()
         {
             return Vec::new();
@@ -103,7 +109,9 @@ impl Study {
         weights: &[Option<u32>],
     ) -> Option<CapWait> {
         let (charter, cap) = (&self.charter.body, self.weight_cap());
-        let announced = |site: u32| Some(charter.weight_of((*weights.get(site as usize)?)?.into()));
+        // A site that only scores announces no weight, and has none.
+        let announced =
+            |site: u32| (*weights.get(site as usize)?).map(|it| charter.weight_of(it.into()).min(it));
         let mut sites: BTreeMap<&Name, u32> = (self.standings(roster, now))
             .filter(|(_, site, standing)| standing.may_be_invited() && online(site.number))
             .filter_map(|(name, site, _)| Some((name, announced(site.number)?)))

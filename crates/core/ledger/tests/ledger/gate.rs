@@ -127,6 +127,51 @@ fn after_a_site_has_begun_to_move_the_leader_does_without_enough_others_to_hide_
     assert!(rig.events.contains(&Event::Opened { round: 3, idle_sites: vec![1, 0] }));
 }
 
+/// Each sum has one idle site, but the one of the first is no longer counted.
+#[test]
+fn an_idle_site_that_leaves_under_a_waiver_does_not_excuse_another_that_stops_moving() {
+    let mut rig = long_study(5, 4, |_| {});
+    rig.updates = [(4, 0.0)].into();
+    lose_a_sum(&mut rig, &[60; 5], 0..5);
+    rig.steer(Steering::AllowRetry(rig.waiver(&[4])));
+    rig.updates = [(0, 0.0)].into();
+    assert!(!saves(&mut rig, &[60; 5], 0..4));
+}
+
+/// The next step would be from the same model as an earlier one, and the rule would not compare them.
+#[test]
+fn a_repeated_step_is_zero_exactly_if_it_was_the_first_time() {
+    for (first, then) in [(0.0, 0.0), (0.25, 0.0), (0.0, 0.25)] {
+        let mut rig = long_study(7, 6, |_| {});
+        rig.update = first;
+        assert!(saves(&mut rig, &EQUAL, 0..7));
+        go_back_with_the_same_sites(&mut rig, 0);
+        rig.update = then;
+        assert_eq!(saves(&mut rig, &EQUAL, 0..7), first == then);
+        if first != then {
+            let all = Vec::from_iter(0..7);
+            assert_eq!(asked_for(&rig, 0..7), (names(&all), Some(ChangedTerms::IdleSites)));
+            rig.steer(Steering::AllowRetry(rig.waiver(&all)));
+            assert!(saves(&mut rig, &EQUAL, 0..7));
+        }
+    }
+}
+
+#[test]
+fn status_names_the_waiver_if_an_idle_site_keeps_every_retry_from_reaching_the_gate() {
+    for weights in [&[60; 3][..], &[80, 2, 2, 2, 2, 2, 2]] {
+        let (sites, all) = (weights.len(), Vec::from_iter(0..weights.len()));
+        let mut rig = long_study(sites, sites, |_| {});
+        lose_a_sum(&mut rig, weights, 0..sites);
+        rig.updates.insert(1, 0.0);
+        assert!(!saves(&mut rig, weights, 0..sites));
+        assert_eq!(asked_for(&rig, 0..sites as u32), (names(&all), Some(ChangedTerms::IdleSites)));
+        assert!(matches!(Leader::new(0..sites).next(&rig).1, Decision::Invite(_)));
+        rig.updates.clear();
+        assert!(saves(&mut rig, weights, 0..sites));
+    }
+}
+
 /// Any two of the sums differ by enough. But the first less the other two leaves the last three sites.
 #[test]
 fn three_sums_may_not_combine_into_one_that_a_site_dominates() {
@@ -157,13 +202,13 @@ fn a_step_that_is_repeated_after_a_scoring_round_is_clipped_as_it_was() {
 
 #[test]
 fn no_leader_can_have_a_repeated_step_clipped_otherwise() {
-    let mut rig = long_study(5, 5, |_| {});
+    let mut rig = long_study(8, 5, |_| {});
     let first_time = clip_the_outlier(&mut rig);
     go_back_with_the_same_sites(&mut rig, 1);
-    deal(&mut rig, &[60; 5]);
-    rig.seal_with(0..5);
+    deal(&mut rig, &[60; 8]);
+    rig.seal_with(0..8);
     rig.play_until(Stage::Reports);
-    let repeat = rig.send_mask_keys(0..5).repeat_after(wardround_secagg::Pass::Reports);
+    let repeat = rig.send_mask_keys(0..8).repeat_after(wardround_secagg::Pass::Reports);
     rig.order(repeat);
     assert_eq!(*rig.ledger.study().unwrap().forecast(), Forecast::default());
     assert_eq!(clipping_of_next_round(&mut rig).bound, first_time.bound);
@@ -181,10 +226,11 @@ fn a_round_that_the_last_release_began_with_another_bound_is_not_opened() {
     rig.order(repeat);
     deal(&mut rig, &[60; 5]);
     rig.upgrade();
-    rig.seal_with(0..5);
     // With an outlier, the round would be repeated before it reached the gate.
     rig.updates.clear();
+    rig.seal_with(0..5);
     assert_eq!(rig.conclude(), Decision::Abort(AbortReason::RetryRule));
+    rig.updates.insert(OUTLIER, 0.5);
     assert!(saves(&mut rig, &[60; 5], 0..5));
 }
 

@@ -56,6 +56,36 @@ fn one_passing_absence_does_not_lower_the_cap_of_a_lone_heavy_site_for_good() {
     assert!(caps[4].is_none(), "known issue: cap-stays-low: the caps are {caps:?}");
 }
 
+/// The same sites are counted in every version, and only the first one's weight would differ.
+#[test]
+fn the_cap_neither_rises_nor_falls_for_sites_that_join_a_cohort_and_then_fail() {
+    for (first, failing, cap) in [(&[100][..], &[100, 100, 100][..], Some(1)), (&[], &[100], None)] {
+        let mut rig = long_study(9, 5, |_| {});
+        let with = |others: &[u32]| [&[2, 1, 1, 1, 1, 1], others].concat();
+        deal(&mut rig, &with(first));
+        assert_eq!(save(&mut rig, 0..6), cap);
+        let mut lost = 0;
+        while rig.version() < 16 {
+            lost += u32::from(!saves(&mut rig, &with(failing), 0..6));
+        }
+        let is_other = |it: &Event| matches!(it, Event::Saved { weight_cap, .. } if *weight_cap != cap);
+        assert!(!rig.events.iter().any(is_other));
+        assert!(lost <= if cap.is_some() { 4 } else { 1 }, "{lost} rounds were lost");
+
+        let all = with(failing);
+        assert!((0..2).any(|_| saves(&mut rig, &all, 0..all.len())));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: cap-shows-a-site")]
+fn a_heavy_site_that_delivers_only_every_other_time_does_not_change_the_others_weights() {
+    let (mut rig, weights) = (long_study(7, 5, |_| {}), [2, 1, 1, 1, 1, 1, 100]);
+    assert!(saves(&mut rig, &weights[..6], 0..6));
+    assert!([6, 7, 6].into_iter().any(|counted| saves(&mut rig, &weights, 0..counted)));
+    assert!(cap(&rig).is_none(), "known issue: cap-shows-a-site: only the first site's weight has changed");
+}
+
 #[test]
 fn a_cohort_that_stays_lopsided_keeps_one_cap() {
     assert_eq!(caps_of(&mut long_study(7, 4, |_| {}), &[&LOPSIDED[..]; 4]), [Some(5); 4]);

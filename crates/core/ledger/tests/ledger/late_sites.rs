@@ -17,6 +17,16 @@ fn a_hung_trainer_holds_a_round_for_ten_boxes_at_most_while_another_site_stands_
 }
 
 #[test]
+fn short_boxes_give_a_hung_trainer_no_more_time_if_another_site_stands_by() {
+    for quorum in [3, 5, 11] {
+        let rig = &mut timed(Rig::sized(quorum, quorum), Duration::from_secs(1));
+        rig.play_until(Stage::Upload);
+        rig.accept(1..quorum);
+        assert_eq!([quorum + 1, quorum].map(|online| Leader::new(0..online).next(rig).0), [10_000, 20_000]);
+    }
+}
+
+#[test]
 fn a_hung_trainer_holds_a_round_whose_sum_is_in_the_log_for_ten_boxes_at_most() {
     let mut rig = timed(Rig::sized(QUORUM, QUORUM), TIME_BOX);
     rig.play_until(Stage::Upload);

@@ -54,7 +54,22 @@ impl<T: Ord + Copy> Rule<T> {
             Weighing::Updates { sums, .. } => self.is_weighed() && !sums.allows_dominant_site,
             Weighing::None | Weighing::Format8 { .. } => self.is_weighed(),
         };
-        !(must_be_balanced && weights.is_some_and(is_lopsided)) && self.allows_terms(set)
+        let is_exposing = |weights: Vec<u32>| match self.without_idle_sites(&weights) {
+            Some(movers) => movers.len() < 3 || must_be_balanced && is_lopsided(movers),
+            None => must_be_balanced && is_lopsided(weights),
+        };
+        !weights.is_some_and(is_exposing) && self.allows_terms(set)
+    }
+
+    /// The weights that are left at worst, if some but not all of the sites are expected to be idle.
+    fn without_idle_sites(&self, weights: &[u32]) -> Option<Vec<u32>> {
+        let Weighing::Updates { next_idle: Some(idle @ 1..), .. } = self.weighing else { return None };
+        let mut weights = Vec::from_iter(weights.iter().copied().filter(|&weight| weight > 0));
+        weights.sort_unstable();
+        let heaviest = weights.pop()?;
+        weights.truncate(weights.len().checked_sub(idle as usize)?);
+        weights.push(heaviest);
+        self.is_weighed().then_some(weights)
     }
 
     fn is_weighed(&self) -> bool {

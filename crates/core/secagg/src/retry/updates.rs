@@ -36,14 +36,16 @@ pub struct Updates<T> {
     pub idle: Option<u32>,
     /// A version has been saved on this model since, so that a new sum belongs to a repeated step.
     pub is_repeated: bool,
-    /// The sites that would now blur the same update otherwise. Their terms do not cancel, and hide nobody.
-    pub reblurred: BTreeSet<T>,
+    /// The sites whose terms may have changed by an unknown amount, as under another blur. They do not cancel, and hide nobody.
+    pub altered: BTreeSet<T>,
 }
 
 /// The sums of updates on one model.
 #[derive(Clone, Debug)]
 pub struct UpdateSums<T> {
     opened: Vec<OpenedUpdates<T>>,
+    /// The sites of an earlier step from this model, and whether it was zero, if the next must be like it in that.
+    earlier_step: Option<(BTreeSet<T>, bool)>,
     /// The charter lets one site outweigh the rest. Three sites must still have moved.
     pub(super) allows_dominant_site: bool,
 }
@@ -61,7 +63,7 @@ struct Family {
 struct Column {
     weights: Vec<u32>,
     is_protected: bool,
-    is_reblurred: bool,
+    is_altered: bool,
 }
 
 impl<T: Ord + Copy> UpdateSums<T> {
@@ -72,13 +74,26 @@ impl<T: Ord + Copy> UpdateSums<T> {
                 opened.push(sum);
             }
         }
-        Self { opened, allows_dominant_site }
+        Self { opened, earlier_step: None, allows_dominant_site }
+    }
+
+    /// The next sum must be zero exactly if this one of these `sites` was. Sums are filed by the number of steps before them,
+    /// so a step of zeros on only one of two paths would file sums on one model apart.
+    pub fn in_step_with(self, sites: BTreeSet<T>, was_zero: bool) -> Self {
+        Self { earlier_step: Some((sites, was_zero)), ..self }
     }
 
     /// Whether the `next` sum and the opened ones could be combined into little more than one protected site's update.
     /// With `idle` left open, it says whether that is so whatever the count turns out to be.
     pub fn expose_a_site(&self, next: &Updates<T>, exempt: &BTreeSet<T>) -> bool {
-        if next.is_zero() || self.known().any(|sum| sum.is_sent_again_as(next, exempt)) {
+        if let Some((sites, was_zero)) = &self.earlier_step
+            && next.idle.is_some()
+            && next.is_zero() != *was_zero
+            && !sites.is_subset(exempt)
+        {
+            return true;
+        }
+        if next.is_zero() || self.known().any(|sum| sum.is_sent_again_as(next)) {
             return false;
         }
         let is_in_the_way = |sum: &OpenedUpdates<T>| match sum {
@@ -95,10 +110,10 @@ impl<T: Ord + Copy> UpdateSums<T> {
             || !exempt.is_empty() && self.have_an_exposing_combination(next, exempt, true)
     }
 
-    /// Whether the site had another weight or another blur in some opened sum.
+    /// Whether the site had another weight or an altered term in some opened sum.
     pub(super) fn has_changed(&self, site: &T, weight: u32) -> bool {
         self.known()
-            .any(|sum| sum.reblurred.contains(site) || sum.weights.get(site).is_some_and(|&it| it != weight))
+            .any(|sum| sum.altered.contains(site) || sum.weights.get(site).is_some_and(|&it| it != weight))
     }
 
     /// Whether a term of this size is hidden by the sites that only the `next` sum has, which no combination can cancel.
@@ -138,13 +153,13 @@ impl<T: Ord + Copy> UpdateSums<T> {
             let pick = |(site, weights): &(&T, Vec<u32>)| Column {
                 weights: picked().map(|sum| weights[sum]).collect(),
                 is_protected: !exempt.contains(site),
-                is_reblurred: members.iter().any(|&sum| known[sum].reblurred.contains(site)),
+                is_altered: members.iter().any(|&sum| known[sum].altered.contains(site)),
             };
             let idle = members.iter().map(|&sum| known[sum].idle.or(next.idle)).chain([next.idle]);
             let family = Family {
                 sites: sites.iter().map(pick).collect(),
                 idle: idle.map(Option::unwrap_or_default).collect(),
-                may_switch: members.iter().any(|&sum| !known[sum].is_steady(next, exempt)),
+                may_switch: members.iter().any(|&sum| !known[sum].is_steady(next)),
                 allows_dominant_site: self.allows_dominant_site,
             };
             let columns = family.sites.iter().map(|site| &site.weights[..]);
@@ -164,7 +179,7 @@ impl<T: Ord> Updates<T> {
     /// A sum on the newest pass through its step. A site with no weight only scores, and has no term.
     pub fn new(mut weights: BTreeMap<T, u32>, idle: Option<u32>) -> Self {
         weights.retain(|_, weight| *weight > 0);
-        Self { weights, idle, is_repeated: false, reblurred: BTreeSet::new() }
+        Self { weights, idle, is_repeated: false, altered: BTreeSet::new() }
     }
 
     /// Whether no site moved. Such a sum shows nothing, and cancels nothing.
@@ -172,18 +187,16 @@ impl<T: Ord> Updates<T> {
         self.idle.is_some_and(|idle| idle as usize >= self.weights.len())
     }
 
-    fn is_sent_again_as(&self, next: &Self, exempt: &BTreeSet<T>) -> bool {
-        self.weights == next.weights && self.reblurred.is_empty() && self.is_steady(next, exempt)
+    fn is_sent_again_as(&self, next: &Self) -> bool {
+        self.weights == next.weights && self.altered.is_empty() && self.is_steady(next)
     }
 
     /// Whether each site is taken to move in the `next` sum exactly if it moved in this one. With idle sites, that is
     /// assumed only for a retry by the same sites that has as many, just as such a retry's records are taken to be the same.
-    fn is_steady(&self, next: &Self, exempt: &BTreeSet<T>) -> bool {
+    /// The exempt sites must be the same too, since one of them may have been the idle one.
+    fn is_steady(&self, next: &Self) -> bool {
         let (then, now) = (self.idle.or(next.idle).unwrap_or(0), next.idle.or(self.idle).unwrap_or(0));
-        let is_protected = |site: &&T| !exempt.contains(site);
-        let has_the_same_sites =
-            || self.weights.keys().filter(is_protected).eq(next.weights.keys().filter(is_protected));
-        then == now && (now == 0 || !self.is_repeated && has_the_same_sites())
+        then == now && (now == 0 || !self.is_repeated && self.weights.keys().eq(next.weights.keys()))
     }
 }
 
@@ -216,7 +229,7 @@ impl Family {
         let size = |term: f64| if term.abs() > ROUNDING * scale { term.abs() } else { 0.0 };
         let without_parts_of_sign = |sign: f64| {
             let may_be_missing = |&(part, &idle): &(f64, &u32)| {
-                (site.is_reblurred || self.may_switch && idle > 0) && part * sign > 0.0
+                (site.is_altered || self.may_switch && idle > 0) && part * sign > 0.0
             };
             size(whole - parts().zip(&self.idle).filter(may_be_missing).map(|(part, _)| part).sum::<f64>())
         };
@@ -228,7 +241,7 @@ impl Family {
 struct Term {
     /// If it moved in every sum that counted it.
     if_moving: f64,
-    /// If it was idle in just those sums that leave the most of it. Another blur can leave as much.
+    /// If it was idle in just those sums that leave the most of it. An altered term can leave as much.
     at_most: f64,
 }
 

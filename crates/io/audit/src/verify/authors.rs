@@ -256,6 +256,7 @@ impl Authors {
             | Event::Invited { .. }
             | Event::CapLowered { .. }
             | Event::CapRaised { .. }
+            | Event::CapRestored { .. }
             | Event::Deleted { .. }
             | Event::CohortFormed { .. }
             | Event::Withdrew { .. }

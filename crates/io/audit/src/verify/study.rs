@@ -108,7 +108,7 @@ impl Study {
             is_amended_late: false,
             last_quorum: settings.quorum,
             inquests: Inquests::default(),
-            retries: Retries::new(),
+            retries: Retries::new(&settings.trainer_settings),
         }
     }
 
@@ -201,6 +201,10 @@ impl Study {
                 ensure(!format.is_8(), Flaw::WrongCap)?;
                 self.retries.raise_cap(weight_cap, &Vec::from_iter(weights.into_values()), &self.charter)?;
             }
+            Event::CapRestored { round, weight_cap } => {
+                ensure(self.round(round).is_ok() && !format.is_8(), Flaw::WrongCap)?;
+                self.retries.restore_cap(weight_cap)?;
+            }
             Event::RetryAllowed { waiver, .. } => self.waive(&waiver, root_key)?,
             Event::Saved {
                 round,
@@ -210,6 +214,7 @@ impl Study {
                 sites,
                 weight_cap,
                 clip_norm,
+                clipped_sites,
                 epsilon_spent,
                 metrics,
                 ..
@@ -223,6 +228,9 @@ impl Study {
                 self.round(round)?.save(&sites)?;
                 ensure(weight_cap == self.retries.weight_cap(), Flaw::WrongCap)?;
                 ensure(self.retries.clips_alike(clip_norm) || format.is_8(), Flaw::UnsafeRetry(round))?;
+                if clipped_sites > 0 {
+                    self.retries.note_outlier();
+                }
                 self.extend_chain(version, hash, parent)?;
                 tally.saved += 1;
                 tally.counted += self.close_round();
@@ -332,6 +340,7 @@ impl Study {
         }
         self.is_amended_late = has_run_out && self.open.is_some();
         self.last_quorum = settings.quorum;
+        self.retries.amend(&settings.trainer_settings);
         Ok(())
     }
 
@@ -393,6 +402,7 @@ impl Study {
         sites.iter().try_for_each(|site| self.inquests.may_invite(site))?;
         self.inquests.just_spoiled = None;
         self.rounds.insert(round, seq);
+        self.retries.begin_round();
         self.open = Some(Round::new(round, quorum, sites));
         Ok(())
     }

@@ -27,6 +27,25 @@ fn a_repeated_step_in_which_one_weight_has_changed_is_rejected_unless_a_waiver_n
     assert_eq!(flaw_with(120, &["", "c"]), None);
 }
 
+#[test]
+fn the_same_sites_may_not_repeat_a_step_that_has_clipped_one_of_them() {
+    for (clipped, flaw) in [(0, None), (1, Some(Flaw::UnsafeRetry(2)))] {
+        let (mut story, weights) = (started_story(), ["a", "b", "c", "d"].map(|site| (site, 100)));
+        open(&mut story, 1, 0, &weights, &[]);
+        let mut version = saved(1, 1, "a b c d");
+        let Event::Saved { clipped_sites, .. } = &mut version else { unreachable!() };
+        *clipped_sites = clipped;
+        story.add("save", version);
+        let signed = story.root.sign(Restoration { study: charter().digest(), from_version: 0, version: 2 });
+        let (hash, signature, by) = (model(0), signed.signature, name("operator"));
+        story.add("restore", Event::Restored { version: 2, from_version: 0, hash, signature, by });
+        let waiver = RetryWaiver { study: charter().digest(), version: 2, sites: vec![], after_backup: None };
+        story.add("waive", Event::RetryAllowed { waiver: story.root.sign(waiver), by: name("operator") });
+        open(&mut story, 2, 2, &weights, &[]);
+        assert_eq!(flaw_in(story), flaw);
+    }
+}
+
 /// All the weights have changed alike, so no one site shows. But the sums differ by nothing but the new records.
 #[test]
 fn the_retry_of_a_lost_sum_is_rejected_once_its_sites_have_other_records() {

@@ -71,7 +71,9 @@ async fn sums_on_the_newest_version(stage: &Stage) -> Option<Retry> {
                 _ = retry.weights.insert(site.to_string(), weight.into())
             }
             Some(Event::CapLowered { weight_cap, .. }) => cap = weight_cap.into(),
-            Some(Event::CapRaised { weight_cap, .. }) => cap = weight_cap.map_or(u64::MAX, u64::from),
+            Some(Event::CapRaised { weight_cap, .. } | Event::CapRestored { weight_cap, .. }) => {
+                cap = weight_cap.map_or(u64::MAX, u64::from)
+            }
             Some(Event::Opened { .. }) => retry.opened.push(sealed.clone()),
             Some(Event::RetryAllowed { waiver, .. }) => {
                 retry.waived.extend(waiver.body.sites.iter().map(Name::to_string));

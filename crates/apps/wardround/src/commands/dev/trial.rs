@@ -237,12 +237,14 @@ impl Trial {
                     Event::CapLowered { weight_cap, .. } => {
                         eprintln!("{}: {}", self.study, describe_lowered(weight_cap))
                     }
-                    Event::CapRaised { weight_cap, .. } => match weight_cap {
-                        Some(cap) => {
-                            eprintln!("{}: the cap on weights has risen again, to {cap}", self.study)
+                    Event::CapRaised { weight_cap, .. } | Event::CapRestored { weight_cap, .. } => {
+                        match weight_cap {
+                            Some(cap) => {
+                                eprintln!("{}: the cap on weights is now {cap}", self.study)
+                            }
+                            None => eprintln!("{}: each site counts for its own samples again", self.study),
                         }
-                        None => eprintln!("{}: each site counts for its own samples again", self.study),
-                    },
+                    }
                     Event::TargetReached { version } => {
                         // A real study waits here for its operator. In a trial all the sites are the user's own.
                         eprintln!("{}: version {version} has reached the target", self.study);

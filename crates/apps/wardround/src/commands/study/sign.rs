@@ -47,7 +47,7 @@ pub struct WaiverArgs {
     #[arg(long = "site", value_name = "NAME", required_unless_present_any = ["after_backup", "same_sites"])]
     sites: Vec<Name>,
     /// After `study restore`, let the same sites repeat their steps. That may show how their records have changed, but
-    /// each site's whole update stays protected. So a site whose samples have changed needs a waiver with --site too
+    /// each site's whole update stays protected. So other samples, or a step that clips an update, need a waiver with --site too
     #[arg(long, conflicts_with_all = ["sites", "after_backup"])]
     same_sites: bool,
     /// Let a cluster that was restored from a backup go on, although it cannot know which sums were opened since.

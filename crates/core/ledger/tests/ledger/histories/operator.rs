@@ -12,8 +12,8 @@ use wardround_identity::{Membership, Time};
 use wardround_ledger::{Backup, Command, Decision, Ledger, Outcome};
 use wardround_model::{Decay, Metrics, Schedule};
 use wardround_protocol::{
-    AbortReason, BACKUP_LEASE, BestRule, CapPermit, Charter, Graph, Mode, Operation, RetryWait, RetryWaiver,
-    Risk, RoundLimits, Settings, Steering,
+    BACKUP_LEASE, BestRule, CapPermit, Charter, Graph, Mode, Operation, RetryWait, RetryWaiver, Risk,
+    RoundLimits, Settings, Steering,
 };
 
 use super::promises::{Promise, Promises};
@@ -334,11 +334,6 @@ impl History {
         let goes_on = (0..CALM_ROUNDS).any(|_| {
             self.end_the_waits();
             self.sign_what_status_asks_for(self.weights.len());
-            // Once a sum has been opened on a model, only a waiver lets the cap fall, or a site stand in for an idle one.
-            let exposures = [AbortReason::OneSiteOutweighs, AbortReason::TooFewMoved];
-            if self.study().aborts().is_some_and(|it| exposures.contains(&it.last_reason)) {
-                self.waive(&Vec::from_iter(0..self.weights.len()));
-            }
             let decision = Leader::new(0..self.weights.len()).within(Duration::from_secs(600), &self.rig);
             matches!(decision, Some((_, Decision::Invite(_)))) && self.play_a_round().is_some()
         });
