@@ -122,6 +122,11 @@ impl Versions {
     /// Deletes the versions whose last reason has ended. Any entry may have ended one.
     pub(crate) fn delete_due(&mut self, needs: &Needs, audit: &mut Audit) {
         self.deletions.backups.end_silent(audit.at);
+        // A permission that became void when the study went on stays so, even if the study stops at the same version again.
+        let was_for_its_end = self.deletions.rule.iter().any(|rule| rule.finished_at.is_some());
+        if was_for_its_end && !needs.is_finished && !audit.format.is_8() {
+            self.deletions.spared.clear();
+        }
         let mut due = self.given_up(needs, audit.format);
         due.retain(|&version| !self.deletions.backups.list(version));
         self.delete(due, audit);
