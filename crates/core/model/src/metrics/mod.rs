@@ -20,6 +20,6 @@ mod words;
 pub use evaluation::{Evaluation, EvaluationError};
 pub use measurement::Measurement;
 pub use pooled::{Figure, Metrics, Provenance, SiteMetrics, short};
-pub use pooling::Pooling;
+pub use pooling::{Pooling, Ranked};
 pub use terms::{BadMetric, Disclosure, MetricKind, MetricTerms};
 pub use words::Reporter;

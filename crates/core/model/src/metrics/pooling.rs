@@ -20,8 +20,14 @@ pub struct Pooling<'a> {
     /// The sum of those sites' weights. The audit log shows it, and it is often their number of records.
     pub weight: u64,
     pub evaluated_version: u64,
-    /// The metric by which the study picks its best version. A bound stands in for a small count in it.
-    pub ranked: Option<&'a str>,
+    pub ranked: Option<Ranked<'a>>,
+}
+
+/// The metric by which a study picks its best version. A bound stands in for a small count that makes a version good.
+#[derive(Clone, Copy)]
+pub struct Ranked<'a> {
+    pub metric: &'a str,
+    pub is_more_better: bool,
 }
 
 impl Pooling<'_> {
@@ -80,8 +86,9 @@ impl Pooling<'_> {
         let line = disclosure::review(&tallies, self.disclosure, self.terms.exact, self.weight);
         for ((name, sites), draft) in sources.into_iter().zip(line) {
             if draft.is_hidden() {
-                let figure = named.get_mut(name).filter(|_| self.ranked == Some(name));
-                if let Some((figure, (bound, error))) = figure.zip(draft.bound(self.disclosure)) {
+                let ranked = self.ranked.filter(|it| it.metric == name);
+                let bound = ranked.and_then(|it| draft.bound(self.disclosure, it.is_more_better));
+                if let Some((figure, (bound, error))) = named.get_mut(name).zip(bound) {
                     *figure = Some(bound);
                     provenance.sites.insert(name.into(), sites);
                     provenance.errors.insert(name.into(), error);

@@ -142,17 +142,28 @@ fn the_only_records_of_a_small_site_are_hidden_among_equal_ones() {
 
 #[test]
 fn a_small_count_in_the_ranked_metric_gives_the_same_bound_whatever_it_is() {
-    let ranked = Round { ranked: Some("0"), ..CENSUS };
     for (rare, usual) in [(0.0, 1.0), (1.0, 0.0), (0.0, 100.0)] {
-        let pool = |cases| ranked.pool(&[column(MetricKind::Mean, &flag(cases, rare, usual))]);
+        let pool =
+            |cases| CENSUS.ranked(usual > rare).pool(&[column(MetricKind::Mean, &flag(cases, rare, usual))]);
         let [none, three, five] = [[0; 5], [1, 1, 1, 0, 0], [1; 5]].map(pool);
         let off = |it: &Metrics| (it.named["0"].as_ref().unwrap().value().unwrap() - usual).abs();
         assert_eq!(none, three);
         assert!(off(&none) < off(&five) && off(&none) <= none.error("0").unwrap() + 1e-12);
         assert!(none.has_every_site("0") && five.error("0").is_none());
     }
-    let line = ranked.pool(&[sum(&[1.0, 0.0, 0.0]), sum(&[1.0; 3])]);
+    let line = CENSUS.ranked(false).pool(&[sum(&[1.0, 0.0, 0.0]), sum(&[1.0; 3])]);
     assert_eq!(Vec::from_iter(line.named.into_values()), [Some(Figure::Sum { value: 4.5 }), None]);
+}
+
+#[test]
+fn no_bound_flatters_a_version_or_stands_for_half_of_the_records() {
+    for (is_more_better, value, records) in
+        [(true, 0.0, 100), (false, 1.0, 100), (true, 1.0, 3), (false, 0.0, 3)]
+    {
+        let reports = column(MetricKind::Mean, &vec![vec![value; records]; 3]);
+        assert_eq!(shown(CENSUS.ranked(is_more_better), reports), None);
+    }
+    assert_eq!(shown(CENSUS.ranked(true), sum(&[0.0; 3])), None);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use wardround_model::{Figure, MetricKind};
 
-use crate::round::{CENSUS, Round, column, sum};
+use crate::round::{CENSUS, column, sum};
 use crate::solver::Metric::{self, Count, Table};
 use crate::solver::{Cells, equations, follows, total_of};
 
@@ -41,7 +41,7 @@ fn a_figure_that_is_hidden_by_chance_gives_nothing_away() {
 #[test]
 #[should_panic(expected = "known issue: best-is-hidden")]
 fn a_version_whose_mistakes_are_all_at_two_sites_has_a_figure_to_be_ranked_by() {
-    let line = Round { ranked: Some("0"), ..CENSUS }.pool(&[sum(&[9.0, 9.0, 0.0])]);
+    let line = CENSUS.ranked(false).pool(&[sum(&[9.0, 9.0, 0.0])]);
     assert!(line.has_every_site("0"), "known issue: best-is-hidden: the version is passed over");
 }
 
