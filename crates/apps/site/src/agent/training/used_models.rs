@@ -3,7 +3,7 @@
 //! The sums of two studies on one model can be subtracted, which gives the update of a hospital that is in only one. The
 //! hospitals that are in both are the ones that can see it coming, and without them no update cancels.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
@@ -14,6 +14,7 @@ use wardround_identity::{Digest, Name};
 use wardround_model::Base;
 use wardround_protocol::{Charter, ModelUse, Risk};
 
+use super::line_index::LineIndex;
 use super::unopened::Finding;
 
 /// One study's use of one model, and a line of the record.
@@ -32,6 +33,7 @@ pub(crate) struct UsedModel {
 #[derive(Clone)]
 pub(crate) struct UsedModels {
     kit: PathBuf,
+    index: Arc<Mutex<LineIndex>>,
     /// The use that this agent has itself added and may yet take back, with the hash of that model's file.
     last_added: Arc<Mutex<Option<(Digest, UsedModel)>>>,
 }
@@ -64,7 +66,7 @@ impl UsedModel {
 
 impl UsedModels {
     pub fn in_kit(kit: &Path) -> Self {
-        Self { kit: kit.into(), last_added: Arc::default() }
+        Self { kit: kit.into(), index: Arc::default(), last_added: Arc::default() }
     }
 
     /// The study that forbids this use, if any. Of two that clash, the one that was recorded first may go on.
@@ -99,17 +101,16 @@ impl UsedModels {
         (finding == Finding::Free(file)).then_some(UsedModel { is_freed: true, ..used })
     }
 
-    /// A long study leaves thousands of lines, so only those about this model are parsed. One that a power cut has torn is
+    /// A long study leaves thousands of lines, so only those about this model are read. One that a power cut has torn is
     /// passed over. Its update never left.
     fn uses_of(&self, values: Digest) -> io::Result<Vec<UsedModel>> {
-        let spelled = serde_json::to_string(&values)?;
-        let bytes = match fs::read(self.kit.join(FILE)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
-            read => read?,
+        let file = match File::open(self.kit.join(FILE)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+            opened => opened?,
         };
         let mut uses = Vec::<UsedModel>::new();
-        for line in String::from_utf8_lossy(&bytes).lines().filter(|line| line.contains(&spelled)) {
-            match serde_json::from_str(line) {
+        for line in self.index.lock().unwrap().find(file, values)? {
+            match serde_json::from_slice(&line) {
                 Ok(UsedModel { is_freed: true, charter, .. }) => uses.retain(|used| used.charter != charter),
                 Ok(used) => uses.push(used),
                 Err(_) => {}
