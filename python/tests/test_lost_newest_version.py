@@ -3,6 +3,7 @@
 import json
 import re
 import shutil
+import time
 
 import numpy as np
 import pytest
@@ -135,3 +136,25 @@ def test_the_runbook_takes_a_study_back_whose_newest_version_is_lost(mishaps, lo
         line = line.replace("--from-version 2", "--from-version 3") if lost == "state" else line
         mishaps.run(line.replace("--kit operator", "--kit operator --timeout 100s"))
     mishaps.advance(1)
+
+
+def test_the_runbook_mends_an_audit_line_that_is_damaged_on_every_node(mishaps):
+    mishaps.begin(rounds=2)
+    mishaps.advance(2)
+    exported = mishaps.attempt("audit export --kit operator", check=True).stdout
+    sound = exported.splitlines()[2].encode()
+    damaged = sound.replace(b'"kind"', b'"kine"')
+    logs = [mishaps.folder / f"data-{node}/audit/audit.jsonl" for node in NODES]
+    # The nodes compact their logs meanwhile, and so cannot write that line again.
+    time.sleep(10)
+    mishaps.end(*(f"node-{node}" for node in NODES))
+    for log in logs:
+        log.write_bytes(log.read_bytes().replace(sound, damaged))
+    mishaps.start_nodes()
+    assert "kine" not in mishaps.attempt("audit export --kit operator --timeout 5s").stdout
+    mishaps.end("node-1")
+    logs[0].write_bytes(logs[0].read_bytes().replace(damaged, sound))
+    mishaps.start_node(1)
+    for node in NODES:
+        line = f"audit export --kit operator --replica {node} --timeout 300s"
+        assert mishaps.attempt(line, check=True).stdout.startswith(exported)
