@@ -36,6 +36,7 @@ pub(super) struct Deletions {
     judged_before: u64,
     /// The versions that the rule would have deleted, but which the study needed or a backup listed.
     spared: BTreeSet<u64>,
+    #[serde(rename = "backup")]
     backup_of_format_8: LastBackup,
     backups: Since9<Backups>,
     /// The cluster was restored, and the root may have ended the rule after the backup. So it waits to be given again.
