@@ -1,7 +1,7 @@
 //! Site 0 as a real agent, among sites that are bare state machines.
 
 use std::path::PathBuf;
-use std::sync::{Arc, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -35,7 +35,12 @@ pub struct Rig {
     pub storage: wardround_site::Storage,
     folder: TempDir,
     agent: Option<JoinHandle<Result<(), Stopped>>>,
+    _turn: Option<MutexGuard<'static, ()>>,
 }
+
+/// Rigs with large models take turns. Their agents share one limit on threads, and the virtual time of one that waited
+/// for another's would race ahead.
+static LARGE_MODEL: Mutex<()> = Mutex::new(());
 
 /// What the trainer is to do, and what it has done.
 #[derive(Default)]
@@ -70,7 +75,9 @@ impl Rig {
     pub fn of(play: Play) -> Self {
         let cluster =
             Cluster::new(play.root.cluster.clone(), play.kits[0].clone(), play.model.bytes().clone());
+        let is_large = play.model.bytes().len() > 1 << 20;
         Self {
+            _turn: is_large.then(|| LARGE_MODEL.lock().unwrap_or_else(PoisonError::into_inner)),
             play,
             cluster,
             script: Arc::default(),
