@@ -44,6 +44,10 @@ const WITHOUT_SAMPLES: &[&str] = &[
     // This is the encoding of a charter, which has samples.
     "protocol::charter::encoding::FromBinary",
     "protocol::charter::encoding::FromText",
+    // This is a milestone, which has samples, with its checksum. The stored alliance has it in its nodes' kits.
+    "coordinator::milestone::store::Checked",
+    // This is a ledger's first field, so the ledger's samples have it.
+    "protocol::release::Format",
     // These never leave the process.
     "identity::caller::Caller",
     "plan::size::PieceSize",
