@@ -11,3 +11,6 @@
 **The tests.** `going_back_over_the_best_makes_the_best_of_the_kept_versions_the_best` and `no_version_is_the_best_if_format_8_has_not_kept_the_figures_that_would_tell` in the `ledger` suite.
 
 **The cost.** A study with `[best]` keeps 16 more bytes for each version.
+
+**Going back twice.** A second reader found that the first fix still chose the untrained model if the study went back in two steps. The first step dropped a deleted former best from the list, so the second did not notice that it was lost, and did not rank again.
+A deleted former best now stays in the list until the study ranks again, which costs nothing. The test is `going_back_in_two_steps_finds_the_same_best_version_as_in_one` in [`going_back.rs`](../crates/core/ledger/tests/ledger/going_back.rs).

@@ -97,7 +97,10 @@ impl Scores {
         self.shown = shown;
         bests.retain(|&(it, _)| it <= version);
         let is_best_lost = bests.last().is_some_and(|&(best, _)| is_deleted(best));
-        bests.retain(|&(it, _)| !is_deleted(it));
+        // Otherwise a deleted one stays in the list, since going back further must notice that it is lost.
+        if is_best_lost || format.is_8() {
+            bests.retain(|&(it, _)| !is_deleted(it));
+        }
         figures.retain(|&(it, _)| it <= version && !is_deleted(it));
         (self.bests, self.figures, self.panel) = (bests, figures, panel);
         if let Some(rule) = charter.best.as_ref().filter(|_| is_best_lost && !format.is_8()) {

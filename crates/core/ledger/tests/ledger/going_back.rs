@@ -2,10 +2,13 @@
 
 use std::ops::Range;
 
+use wardround_fixtures::CurrentStudy;
 use wardround_ledger::Decision;
 use wardround_model::Metrics;
-use wardround_protocol::{Operation, RetryWait, Steering};
+use wardround_protocol::{BestRule, Mode, Operation, RetryWait, Steering};
 
+use crate::choosing::loss;
+use crate::deletion::retain;
 use crate::gate::long_study;
 use crate::retries::{restore, wait};
 use crate::rig::*;
@@ -25,6 +28,20 @@ fn a_study_of_sums_that_repeats_the_step_at_which_a_site_left_needs_a_waiver_for
         restore(&mut rig, 1);
         rig.steer(Steering::AllowRetry(rig.waiver(&[])));
     }
+}
+
+#[test]
+fn going_back_in_two_steps_finds_the_same_best_version_as_in_one() {
+    let rule =
+        BestRule { metric: "loss".into(), site: None, mode: Mode::Min, patience: None, min_delta: 0.0 };
+    let mut rig = long_study(4, 4, |charter| (charter.best, charter.scores_last) = (Some(rule), true));
+    retain(&mut rig, |it| (it.last, it.every) = (4, Some(4)));
+    for figure in [2.0, 1.0, 0.3, 0.35, 0.33, 0.36, 0.34, 0.31, 0.6, 0.29] {
+        save(&mut rig, 0..4, Some(loss(figure)));
+    }
+    restore(&mut rig, 9);
+    restore(&mut rig, 8);
+    assert_eq!(rig.ledger.study().unwrap().best().unwrap().version, 7);
 }
 
 /// Saves a version with these sites alone.
