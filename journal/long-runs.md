@@ -17,7 +17,7 @@ The final code is `228019e6`. Its programs were built at `40451e26`, which diffe
 | | 1600000 to 1603749, of which some score their last version | 3,750 | none |
 | | 1000600000 to 1000600899, which are long | 900 | none |
 
-**601473 is the checker's mistake, and still fails.** A voided upload must be accepted again within 15 s, whatever its size. This one has named sums and 212,484 bytes, which take 14.2 s on its link.
+**601473 is the checker's mistake, which has been [mended since](operators-in-the-tests.md#the-deterministic-simulation).** A voided upload must be accepted again within 15 s, whatever its size. This one has named sums and 212,484 bytes, which take 14.2 s on its link.
 In a build without that limit, which we did not keep, the site began to send after 0.12 s and was accepted after 15.1 s. The study then finished with every other promise kept. A better rule would time the site's silence, and not its transfer.
 
 | Code | `wardround sim --any` | Passed | Did not pass |
@@ -36,7 +36,7 @@ No check found a wrong model. We judge none of these nine to be a fault of the p
 - **182213** saved every version, but dated one audit line wrongly. It has two replicas and moves one's clock, so [no majority has the right time](../docs/operations.md#clocks).
 - **182164 and 182289** saved every version, but one event of each was never played.
 
-The simulator's mistakes in 182012 and 182200 are not mended.
+The simulator's root now knows every site's weight, and its record has the true time from every process. That mends the mistakes in 182012 and 182200.
 
 **The 19 were our own mistake.** Near the end we allowed 46 worlds at once, and for a short time no thread or process could be started. They are 182250 to 182253, 182256, 182258, 182260, 182262, 182267, 182269, 182275, 182278, 182282, 182286, 182287, and 182293 to 182296.
 Each was played once more, at most twelve at a time, and all passed. Fifteen had logged "Resource temporarily unavailable". In the other four, a node panicked while `Threads::start` built a runtime, and we infer the same cause.

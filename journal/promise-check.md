@@ -911,7 +911,7 @@ All timetables had disk images. These runs failed for other reasons than the kno
 | `d5632047` | `heavy-sites` (D15), for one site in one round | The cohort formed only after the box of 3 s had ended, and one upload was still missing 2 s later | The same |
 | `228019e6` | `migration`, `migration-with-a-lost-leader` and `quick-rounds-of-five` | Each had a node that found its port taken. We had chosen ports among those of the test suites, which ran at the same time. The last lost that node for good, and did not come back from a later power cut of all. It ended with no audit log, so its record cannot be judged | Each was played once more with its seed on other ports, and held |
 | `228019e6` | The first timetable, with up to 72 s between versions | It got one core, and needs eight. Its studies started up to 57 s late, and one version met four faults of the majority. Every other rule held | It was played once more on more cores |
-| `228019e6` | `large-site-leaves-a-retry` (D6) | **The rule is wrong.** A retry rightly left out two sites and voided their batch, just as in the run that passed. But the rule asks whether the set of sites *with receipts* is forbidden, and these two were refused before they had theirs | The rule is unchanged, and can fail again. If it also counts the sites that the log had accepted, the same record breaks no rule |
+| `228019e6` | `large-site-leaves-a-retry` (D6) | **The rule is wrong.** A retry rightly left out two sites and voided their batch, just as in the run that passed. But the rule asks whether the set of sites *with receipts* is forbidden, and these two were refused before they had theirs | If the rule also counts the sites that the log had accepted, the same record breaks no rule. It does so since release 0.5.0 |
 
 Twelve spoiled records were each noticed by their new rule, and the timetable's rules noticed all 34 of theirs. The episodes' older spoiled records, and the new one for N31, were not played.
 

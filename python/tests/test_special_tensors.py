@@ -233,3 +233,13 @@ def test_a_site_keeps_the_local_tensors_of_the_best_version_and_those_that_a_bac
     scripted.advance(2)
     files = (scripted.folder / f"{scripted.sites[0]}.state").glob("local-*")
     assert sorted(wardround.load_model(path)["own"][0] for path in files) == [1, 2, 3, 4, 5, 6]
+
+    # Large files of deleted versions go, and the best version's stays.
+    old = [
+        scripted.folder / f"{scripted.sites[0]}.state/local-{number}.safetensors" for number in range(1, 6)
+    ]
+    for path in old:
+        with path.open("r+b") as file:
+            file.truncate(2**28 + 1)
+    scripted.advance(1)
+    assert [path.exists() for path in old[:4]] == [True, False, False, False]

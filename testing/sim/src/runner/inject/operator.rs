@@ -14,6 +14,7 @@ use wardround_identity::Name;
 use wardround_protocol::{AuditQuery, Event, Line, RetryWait, RetryWaiver, Status, Steering};
 
 use crate::runner::stage::Stage;
+use crate::world::site_name;
 
 const BETWEEN_LOOKS: Duration = Duration::from_secs(1);
 /// How long a wait must stay the same before the root acts. It outlasts the longest absence that random worlds draw.
@@ -84,6 +85,11 @@ async fn sums_on_the_newest_version(stage: &Stage) -> Option<Retry> {
         ControlFlow::<()>::Continue(())
     };
     _ = stage.operator.each_audit_line(AuditQuery { from: 0, unsigned: true }, visit).await.ok()?;
+    // The log lacks the weight of a site that was never accepted, and a set with unknown weights would pass as safe.
+    for site in 0..stage.world.scenario.study.enrolled {
+        let weight = stage.study.charter.body.weight_of(stage.world.samples(site));
+        retry.weights.entry(site_name(site).to_string()).or_insert(weight.into());
+    }
     retry.weights.values_mut().for_each(|weight| *weight = cap.min(*weight));
     Some(retry)
 }
