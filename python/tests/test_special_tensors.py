@@ -108,7 +108,8 @@ def test_tied_weights_do_not_drift_apart_if_the_first_model_has_two_copies(scrip
 def test_a_weight_and_its_transpose_do_not_drift_apart(scripted):
     scripted.open('new["w"] += 1e-3 * draw((25, 40), task.version, site)\nnew["turned"] = new["w"].T')
     shared = np.random.default_rng(0).normal(0, 0.02, (25, 40)).astype(np.float32)
-    is_saved = scripted.saves(6, {"turned": shared.T.copy(), "w": shared}, optimizer={"learning_rate": 3.16})
+    first = {"turned": shared.T.copy(), "w": shared}
+    is_saved = scripted.saves(6, first, tied={}, optimizer={"learning_rate": 3.16})
     models = (scripted.model(version) for version in (1, scripted.status()["version"]))
     first, last = (np.linalg.norm(model["turned"].T - model["w"]) for model in models)
     assert last <= 10 * first

@@ -57,7 +57,7 @@ const LARGEST_FACTOR: f64 = 2.0;
 const PIECE: usize = 4096;
 
 impl Blur<'_> {
-    /// Blurs the tensors of `update` that need it and allow it. Each one's [twins](crate::twins) get the same noise.
+    /// Blurs the tensors of `update` that need it and allow it. Tensors that have moved alike get the same noise.
     /// All others stay exactly as they are.
     ///
     /// `key` must be secret, and the same in every attempt at one version, or the noise could be averaged away.
