@@ -6,8 +6,8 @@
 
 **The cause.** A key counted as misplaced exactly if the study's parser took its value.
 
-**The fix.** A study without `privacy`, `readers`, `sites` or `disclosure` refuses a setting of that name whose value is roughly of that kind. For the other keys, the value is also tried without quotes, without a decimal point, or as a list. `optimizer`, `target`, `best` and `metrics` guard no hospital, so trainers may use those names freely.
+**The fix.** A study without `privacy`, `readers`, `sites` or `disclosure` refuses a setting of that name whose value is roughly of that kind. For the other keys, the value is also tried without quotes, without a decimal point, or as a list. `optimizer`, `target`, `best` and `metrics` guard no hospital, so trainers may use those names freely. A second test (QB5) found that an array of tables, such as `[[settings.layers]]`, was not searched, and now it is.
 
 **The tests.** `a_key_of_the_study_below_settings_is_refused_unless_the_study_is_signed_already` and the test after it, in `cargo test --workspace --test study_file`.
 
-**The cost.** A trainer's own `[settings.privacy]` needs another name in a new study without noise. A misspelled key is still taken for a setting.
+**The cost.** A trainer's own `[settings.privacy]` needs another name in a new study without noise. A misspelled key is still taken for a setting, and so is any key but `readers`, `sites` and `privacy` in a table inside `[settings]`.

@@ -450,6 +450,7 @@ fn a_key_of_the_study_below_settings_is_refused_unless_the_study_is_signed_alrea
         "exact_metrics = false",
         "least_cell = 11",
         "disclosure = { least_cell = 11 }",
+        "[[settings.layers]]\nreaders = ['stroke-team']",
         "[settings.data]\nreaders = ['stroke-team']",
     ] {
         let text = format!("{SMALLEST}[settings]\nsteps = 5\n{line}");

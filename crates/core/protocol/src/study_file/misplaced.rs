@@ -19,8 +19,10 @@ const REQUIRED_KEYS: &str =
 impl StudyFile {
     pub(super) fn check_no_key_is_misplaced(&self) -> Result<(), StudyFileError> {
         let own = self.settings.iter().filter(|(key, _)| !HARMLESS.contains(&key.as_str()));
-        let inner = inner_entries(&self.settings)
-            .into_iter()
+        let inner = self
+            .settings
+            .values()
+            .flat_map(entries_in)
             .filter(|(key, _)| OPEN_BY_DEFAULT.contains(&key.as_str()));
         match own.chain(inner).find(|(key, value)| self.is_meant_for_the_study(key, value)) {
             Some((key, _)) => Err(StudyFileError::MisplacedKey(key.clone())),
@@ -81,8 +83,11 @@ fn read_with(key: &str, value: Value) -> Option<StudyFile> {
     fits.then_some(file)
 }
 
-/// The entries of all the tables inside this one.
-fn inner_entries(table: &Table) -> Vec<(&String, &Value)> {
-    let inner = table.values().filter_map(Value::as_table);
-    inner.flat_map(|inner| inner.iter().chain(inner_entries(inner))).collect()
+/// The entries of all the tables in this value, at any depth and in arrays too.
+fn entries_in(value: &Value) -> Vec<(&String, &Value)> {
+    match value {
+        Value::Table(table) => table.iter().chain(table.values().flat_map(entries_in)).collect(),
+        Value::Array(values) => values.iter().flat_map(entries_in).collect(),
+        _ => Vec::new(),
+    }
 }
