@@ -93,6 +93,15 @@ def test_approving_a_series_ends_no_old_approval_of_a_study_whose_name_ends_in_a
     assert approved(alliance) == others
 
 
+def test_nor_does_it_beside_an_old_study_with_the_name_of_the_series(alliance):
+    alliance.admit("a")
+    for other in ("sepsis", "sepsis-7"):
+        approve(alliance, other, as_release_0_4=True)
+    for _ in range(2):
+        approve(alliance, "sepsis", runs=2)
+    assert "sepsis-7" in approved(alliance)
+
+
 def test_a_limit_that_does_not_fit_on_the_disk_leaves_the_budget_as_it_was(alliance):
     alliance.admit("a")
     before = alliance.run("budget --kit a --epsilon 8")

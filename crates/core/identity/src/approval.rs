@@ -84,11 +84,16 @@ impl Approvals {
     pub fn add_series(&self, series: &Name, runs: &[(Name, Digest)]) -> Result<Vec<Name>, KitError> {
         let mut others = self.runs_of(series)?;
         // By itself, an old approval such as `covid-19` is no sign that a series of this name was ever approved.
-        if let [only] = &others[..]
-            && let Ok(Some(Approval { series: InSeries::Unrecorded, charter, .. })) = self.get(only)
-        {
-            self.add(only, charter)?;
+        if matches!(&others[..], [only] if self.series_of(only) == Some(InSeries::Unrecorded)) {
             others.clear();
+        }
+        // Beside the new runs, the old approvals that are no runs would come to look like some.
+        let is_no_run =
+            |it: &Name| as_run(it).is_some_and(|(stem, _)| stem == series.as_str()) && !others.contains(it);
+        for study in self.studies()?.into_iter().filter(is_no_run) {
+            if let Ok(Some(Approval { series: InSeries::Unrecorded, charter, .. })) = self.get(&study) {
+                self.add(&study, charter)?;
+            }
         }
         others.retain(|other| runs.iter().all(|(run, _)| run != other));
         for other in &others {
