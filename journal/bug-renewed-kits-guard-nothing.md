@@ -10,4 +10,4 @@
 
 **The test.** `test_renewed_kits_guard_the_log_before_it_has_another_line` in [`test_unmounted_volumes.py`](../python/tests/test_unmounted_volumes.py).
 
-**The cost.** None.
+**The cost.** None. By reading, a node that gets its own entry inside a snapshot still notes nothing until the next audit line or restart. Snapshots mostly follow rounds, which write lines.
