@@ -97,7 +97,7 @@ pub fn run(
 fn withdraw(approvals: &Approvals, name: &Name, output: Output) -> Result<()> {
     let (withdrawn, others) = (approvals.withdraw(name)?, approvals.studies()?);
     let mut text = format!(
-        "Withdrew the approval of {}. A running agent stops, and leaves the round under way.",
+        "Withdrew the approval of {}. A running agent stops, but an upload that was already accepted may still count.",
         list(&withdrawn)
     );
     if !others.is_empty() {
