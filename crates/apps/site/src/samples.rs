@@ -30,14 +30,26 @@ fn samples() {
             bytes: maker.make(),
         }
     };
+    let in_use = |maker: &mut Maker| {
+        let mut used: UsedModel = maker.make();
+        used.is_freed = false;
+        used
+    };
     let mut samples = Samples::new("site-state", STATE_FORMATS.range());
     samples
         .frozen_before(3, &["memory"])
         .binary::<(Owner, Memory)>("memory")
         .json_from("activity", acts.map(as_an_entry))
         .json::<record::Line>("budget line")
-        .json::<UsedModel>("used model")
+        .json_from("used model", [in_use])
         .check();
+    // The kit has these lines, so a new kind of them leaves the state folder's format as it is.
+    let mut in_the_kit = Samples::new("site-kit", 1..=1);
+    in_the_kit.json::<UsedModel>("freed model").check();
     // A person writes the policy, and its own tests hold it to the hospital's guide.
-    assert_every_type_is_sampled(&[samples], &["apps/site", "core/site-machine"], &["site::policy::"]);
+    assert_every_type_is_sampled(
+        &[samples, in_the_kit],
+        &["apps/site", "core/site-machine"],
+        &["site::policy::"],
+    );
 }

@@ -27,7 +27,7 @@ pub(crate) struct UsedModel {
     accepts_sharing: bool,
     /// Such a line takes back the same use before it, which was [in no opened sum](super::unopened).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    is_freed: bool,
+    pub is_freed: bool,
 }
 
 #[derive(Clone)]
