@@ -6,7 +6,7 @@
 
 **The cause.** The command skipped a folder that a running agent had locked, and the agent read its approval only when it was invited.
 
-**The fix.** The agent looks at its approval four times a second, and stops once it is gone. The command waits for the folder's lock, so the secrets are gone when it returns. Each folder is erased by itself, and a missing file is no error.
+**The fix.** The agent looks at its approval four times a second, and stops once it is gone. The command waits for the folder's lock, so the secrets are gone when it returns. Each folder is erased by itself, and a missing file is no error. The agent erases its own folder too, since a read-only kit lists none (QB2).
 We also weighed erasing when the agent gets a signal. That would have missed `kill -9` and a machine that is switched off.
 
 **The test** is `python/tests/test_leaving.py`.

@@ -5,7 +5,9 @@ import pytest
 from cluster import wait_for
 
 
-@pytest.mark.parametrize("agent", ["running", "stopped", "stopped, and its upload deleted"])
+@pytest.mark.parametrize(
+    "agent", ["running", "running, and not listed in the kit", "stopped", "stopped, and its upload deleted"]
+)
 def test_withdrawing_erases_the_secrets_of_the_round_under_way(scripted, agent):
     scripted.open("""
         new["w"] += 1e-3 * draw(1000, task.version, site)
@@ -20,11 +22,16 @@ def test_withdrawing_erases_the_secrets_of_the_round_under_way(scripted, agent):
     with_secrets = memory.read_bytes()
     assert upload.read_bytes()
 
-    if agent != "running":
+    if "stopped" in agent:
         scripted.end("s0")
     if "deleted" in agent:
         upload.unlink()
+    if "not listed" in agent:
+        # A kit that the agent cannot write has no such list.
+        (scripted.folder / "s0/state-folders.jsonl").unlink()
     withdrawal = scripted.attempt("approve --withdraw test --kit s0")
     assert (withdrawal.returncode, withdrawal.stderr) == (0, "")
+    if "not listed" in agent:
+        scripted.processes["s0"].wait(300)
     assert not (upload.exists() and upload.read_bytes())
     assert len(memory.read_bytes().replace(b"\0", b"")) < len(with_secrets.replace(b"\0", b"")) / 2

@@ -29,6 +29,7 @@ from ._connect import connect
 from ._link import has_agent
 from ._task import Task
 from ._tensors import to_array
+from ._turns import nameless_file
 
 __all__ = ["UnsupportedError", "run"]
 
@@ -86,10 +87,10 @@ def _play_in_new_process(samples: int, site_name: str, params: str | None) -> bo
     A fork would share the caller's random state, thread pools and exit handlers.
     """
     sys.stdout.flush()
-    with open(os.memfd_create("round"), "r+b", buffering=0) as file:
+    with open(nameless_file(), "r+b", buffering=0) as file:
         pickle.dump((sys.path, sys.argv, operator.index(samples), site_name, params), file)
         file.seek(0)
-        command = [sys.executable, "-P", "-c", _NEW_PROCESS, str(file.fileno())]
+        command = [sys.executable, "-c", _NEW_PROCESS, str(file.fileno())]
         if status := subprocess.run(command, pass_fds=[file.fileno()]).returncode:
             sys.exit(status if status > 0 else f"the script was ended by signal {-status}")
         return os.pread(file.fileno(), 1, 0) == bytes([True])

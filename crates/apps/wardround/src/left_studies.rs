@@ -17,16 +17,18 @@ use crate::state_folders;
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 const LONGEST_EXIT: Duration = Duration::from_secs(30);
 
-/// An agent that is running has its folder locked, so this waits for it to notice the withdrawal.
 pub fn erase_secrets(kit_dir: &Path) {
     let folders = folders(kit_dir).unwrap_or_else(|error| {
         warn!("cannot look for the secrets of studies that are no longer approved: {error:#}");
         Vec::new()
     });
-    for folder in folders {
-        if let Err(error) = open_when_free(&folder).and_then(|disk| erase_round_secrets(&disk)) {
-            warn!("cannot erase the last round's secrets of a study that is no longer approved: {error}");
-        }
+    folders.iter().for_each(|folder| erase_secrets_in(folder));
+}
+
+/// An agent that is running has its folder locked, so this waits for it to notice the withdrawal.
+pub fn erase_secrets_in(folder: &Path) {
+    if let Err(error) = open_when_free(folder).and_then(|disk| erase_round_secrets(&disk)) {
+        warn!("cannot erase the last round's secrets of a study that is no longer approved: {error}");
     }
 }
 

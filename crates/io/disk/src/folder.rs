@@ -46,7 +46,8 @@ impl Disk {
 
     /// Takes this much room for a moment. That shows a quota before it has made any real write fail.
     pub fn grants(&self, bytes: u64) -> bool {
-        !hidden_limits::refuses(&*self.volume, &self.path, bytes)
+        // One large file could pass a limit on the size of files, which ends the process.
+        !hidden_limits::refuses(&*self.volume, &self.path, bytes, hidden_limits::TRIAL_FILES)
     }
 
     /// The longest wait of the operations that are under way or have ended since the last call, in the folder that was

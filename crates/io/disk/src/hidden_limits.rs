@@ -13,7 +13,7 @@ use crate::{Fault, Volume};
 
 /// A trial takes this much room for a moment, or half of what is free. A disk with less explains a failure by itself.
 const TRIAL_BYTES: u64 = 128 << 20;
-const TRIAL_FILES: usize = 16;
+pub(crate) const TRIAL_FILES: usize = 16;
 const TRIAL_INTERVAL: Duration = Duration::from_secs(10);
 
 /// What is known of a folder and all its subfolders.
@@ -38,7 +38,8 @@ impl HiddenLimits {
         }
         let mut failed_at = self.last_failed_trial.lock().unwrap_or_else(PoisonError::into_inner);
         if failed_at.is_none_or(|at| at.elapsed() > TRIAL_INTERVAL) {
-            let is_refused = counted >= TRIAL_BYTES && refuses(volume, folder, TRIAL_BYTES.min(counted / 2));
+            let is_refused =
+                counted >= TRIAL_BYTES && refuses(volume, folder, TRIAL_BYTES.min(counted / 2), 1);
             *failed_at = is_refused.then(Instant::now);
             self.is_in_doubt.store(is_refused, Ordering::Relaxed);
         }
@@ -46,12 +47,12 @@ impl HiddenLimits {
     }
 }
 
-/// Whether the volume turns down a new file of this size for lack of room.
-pub(crate) fn refuses(volume: &dyn Volume, folder: &Path, bytes: u64) -> bool {
-    try_out(volume, folder, bytes).is_err_and(|error| Fault::of(&error) == Fault::Full)
+/// Whether the volume turns down so many bytes for lack of room, if they are spread over so many new files.
+pub(crate) fn refuses(volume: &dyn Volume, folder: &Path, bytes: u64, files: usize) -> bool {
+    try_out(volume, folder, bytes, files).is_err_and(|error| Fault::of(&error) == Fault::Full)
 }
 
-fn try_out(volume: &dyn Volume, folder: &Path, bytes: u64) -> io::Result<()> {
+fn try_out(volume: &dyn Volume, folder: &Path, bytes: u64, files: usize) -> io::Result<()> {
     let paths =
         Vec::from_iter((0..TRIAL_FILES).map(|number| folder.join(format!("{UNFINISHED}trial-{number}"))));
     let outcome = paths.iter().try_for_each(|path| volume.open_or_create(path).map(drop)).and_then(|()| {
@@ -59,7 +60,9 @@ fn try_out(volume: &dyn Volume, folder: &Path, bytes: u64) -> io::Result<()> {
         file.write_at(0, &vec![0; bytes.min(1 << 20) as usize])?;
         // A network volume may tell of a quota only now.
         file.sync()?;
-        file.allocate(bytes)
+        paths[..files]
+            .iter()
+            .try_for_each(|path| volume.open_or_create(path)?.allocate(bytes.div_ceil(files as u64)))
     });
     paths.iter().for_each(|path| _ = volume.remove(path));
     outcome

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::job::Job;
 use crate::supervisor::{Declared, Supervisor};
@@ -31,8 +31,11 @@ enum Samples {
     Steady,
     /// A change has cost the site a round. The trainer has declared its count since its last task.
     Changing,
-    /// Likewise, but the trainer has yet to declare it.
-    Awaited,
+    /// Likewise, but the trainer has yet to declare it. The first wait for that sets the deadline, since a wait may be dropped.
+    Awaited {
+        before: Declared,
+        deadline: Option<Instant>,
+    },
 }
 
 impl ChildTrainer {
@@ -71,9 +74,11 @@ impl ChildTrainer {
 
 impl Trainer for ChildTrainer {
     async fn samples(&mut self) -> Result<u64, Failure> {
-        if self.samples == Samples::Awaited {
-            _ = timeout(AFTER_A_TASK, self.declared.changed()).await;
-            self.samples = Samples::Changing;
+        if let Samples::Awaited { before, deadline } = &mut self.samples {
+            _ = timeout_at(*deadline.get_or_insert(Instant::now() + AFTER_A_TASK), self.declared.changed())
+                .await;
+            self.samples =
+                if *self.declared.borrow() == *before { Samples::Steady } else { Samples::Changing };
         }
         if let Some(Ok(samples)) = *self.declared.borrow() {
             return Ok(samples);
@@ -86,8 +91,8 @@ impl Trainer for ChildTrainer {
         let (reply, mut result) = mpsc::channel(1);
         let job = Job { task, given: Instant::now(), reply };
         if self.samples != Samples::Steady {
-            self.declared.mark_unchanged();
-            self.samples = Samples::Awaited;
+            self.samples =
+                Samples::Awaited { before: self.declared.borrow_and_update().clone(), deadline: None };
         }
         self.jobs.as_ref().ok_or_else(stopped)?.send(job).await.map_err(|_| stopped())?;
         let result = result.recv().await.ok_or_else(stopped)?;

@@ -128,6 +128,34 @@ async fn a_trainer_gets_no_task_for_which_the_site_has_given_another_weight() {
     assert_eq!((std::fs::read(dir.path().join("tasks")).unwrap().len(), starts(&dir)), (1, 1));
 }
 
+/// A trainer whose count has once surprised the site. After each task, it waits for a file `go`.
+async fn after_a_change_of_samples() -> (ChildTrainer, TempDir) {
+    let (mut trainer, dir) = start("while next; do submit $ONE; await go; rm go; done", PATIENT);
+    assert!(soon(trainer.train(Task { samples: 1000..=1000, ..task() })).await.is_err());
+    update(&mut trainer).await.unwrap();
+    (trainer, dir)
+}
+
+#[tokio::test]
+async fn a_count_that_repeats_is_no_longer_waited_for() {
+    let (mut trainer, dir) = after_a_change_of_samples().await;
+    assert!(timeout(Duration::ZERO, trainer.samples()).await.is_err());
+    std::fs::write(dir.path().join("go"), "").unwrap();
+    assert_eq!(trainer.samples().await, Ok(7));
+    update(&mut trainer).await.unwrap();
+    assert_eq!(timeout(Duration::ZERO, trainer.samples()).await, Ok(Ok(7)));
+}
+
+#[tokio::test]
+async fn the_wait_for_a_hung_trainers_count_ends_although_it_is_interrupted() {
+    let (mut trainer, _dir) = after_a_change_of_samples().await;
+    tokio::time::pause();
+    for _ in 0..61 {
+        _ = timeout(Duration::from_secs(1), trainer.samples()).await;
+    }
+    assert_eq!(timeout(Duration::ZERO, trainer.samples()).await, Ok(Ok(7)));
+}
+
 #[tokio::test]
 async fn a_float64_tensor_keeps_the_digits_that_the_trainer_sends_for_it() {
     let script = r#"

@@ -119,7 +119,7 @@ pub async fn run(Args { kit: kit_dir, state, study, longest_poll, monitor, train
             failed = keep_confined => return failed,
             () = withdrawal => {}
         }
-        wardround_net::blocking(move || left_studies::erase_secrets(&kit_dir)).await;
+        wardround_net::blocking(move || left_studies::erase_secrets_in(&folder)).await;
         Err(Stopped::ApprovalWithdrawn(study.clone()).into())
     };
     match Assignment::of(&kit_dir, study.as_ref(), Some(&state))? {
