@@ -11,3 +11,4 @@
 **The test.** `a_repeated_step_is_zero_exactly_if_it_was_the_first_time` in [`gate.rs`](../crates/core/ledger/tests/ledger/gate.rs).
 
 **The cost.** Such a study waits until its trainers do as they did before, or the root signs a waiver for all its sites.
+Our first form also stopped SCAFFOLD, which begins afresh with a step of zeros after going back. A study whose versions must all count the same sites cannot lose one this way, so it is now exempt.

@@ -120,7 +120,9 @@ impl OpenedTerms {
         };
         let sums = (0..).zip(self.sums.iter().zip(sets)).filter_map(sum);
         let mut sums = UpdateSums::new(sums, charter.accepts(Risk::DominantSite));
-        if let Some((sites, was_zero)) = earlier_step.filter(|_| !next.is_scoring) {
+        // A study that keeps its sites has the same ones in every era, wherever its sums are filed.
+        let may_drift = !next.is_scoring && !charter.keeps_its_sites();
+        if let Some((sites, was_zero)) = earlier_step.filter(|_| may_drift) {
             sums = sums.in_step_with(sites, was_zero);
         }
         let weights =

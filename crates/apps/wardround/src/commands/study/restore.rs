@@ -63,8 +63,8 @@ async fn check_that_it_can_go_on(
     ensure!(
         exposed.iter().all(|site| waivers.iter().any(|waiver| waiver.body.sites.contains(site))),
         "nothing was changed, because no round could start after this restore. Since version {from_version}, a site \
-         has left, changed its samples or been idle, or the cluster has been upgraded. So repeating that step could expose \
-         the update of {}. Enrol more sites, or ask those \
+         has left, changed its samples or been idle, the cluster has been upgraded, or an update may have been clipped. \
+         So repeating that step could expose the update of {}. Enrol more sites, or ask those \
          hospitals, have the root run `wardround study sign-waiver` with `--at-version {version} --site {}`, and add that \
          file to this command with --waiver",
         names.join(", "),
