@@ -6,7 +6,7 @@
 With noise and the hospital as the unit, that part was 21 long in the test, beside a clip of 1 and a real update of 0.03 (K72). Without noise, a high server learning rate magnifies the difference, and only the Python package notices (K21).
 
 **What is fixed.** If a study has such noise or such a rate, signing looks for two equal tensors that are not constant. It then asks for the key `tied`, which notes the ties in the first model, or says that there are none. That holds for a trainer in any language.
-Signing also [searches all tensors](../crates/core/model/src/overlaps.rs) for the first eight values of each one's first row and column, which finds a slice or a transpose. No note can describe those, so it asks to leave one of the two out of the model.
+Signing also [searches all tensors](../crates/core/model/src/overlaps.rs) for the first eight values of each one's first row and column, which finds a slice or a transpose. An independent test of that (QC4) showed that it missed a convolution's kernel with two axes swapped, so signing also compares a sum over each tensor's values that no order changes. No note can describe those, so it asks to leave one of the two out of the model.
 
 We had rejected a refusal of equal tensors, because PyTorch's `TransformerEncoder` starts all its layers as equal copies. A question costs such a study one line, as that about running variances does.
 

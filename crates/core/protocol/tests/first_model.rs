@@ -232,6 +232,8 @@ fn a_transpose_or_a_slice_needs_an_answer_too() {
         (matrix("a", 2, SIDE, |row, column| (598 + row) * SIDE + column), true),
         (matrix("a", SIDE, 9, |row, column| row * SIDE + 33 + column), true),
         (matrix("a", 1, 8, |_, column| (1 << 18) - 3 + column), true),
+        // Kernels of five values, with the other two axes swapped.
+        (matrix("a", SIDE * SIDE / 5, 5, |row, column| row % SIDE * SIDE + row / SIDE * 5 + column), true),
         (matrix("a", 9, 9, |row, column| 18 * row + 2 * column), false),
         (matrix("a", 9, 9, |_, _| 0), false),
     ] {
