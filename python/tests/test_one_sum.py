@@ -59,6 +59,13 @@ def test_a_shown_site_that_only_scores_leaves_the_others_their_weights(scripted)
     scripted.run("audit verify audit.jsonl --kit operator")
 
 
+def test_a_shown_site_that_only_scores_has_no_say_in_the_state_on_which_the_others_agree(scripted):
+    lines = 'task.add(cases=20)\nif site < 4: new["w"] = np.arange(1000) % 3 / 7'
+    scripted.open(lines, samples=[40, 30, 20, 10, 1])
+    assert scripted.saves(1, disclosure={"shown_sites": ["s4"]}, sums={"cases": {"limit": 99}})
+    np.testing.assert_array_equal(scripted.model(1)["w"], np.float32(np.arange(1000) % 3 / 7))
+
+
 def test_a_shown_site_that_declares_one_sample_and_trains_is_told_why_it_is_not_counted(scripted):
     scripted.open(samples=[30, 20, 10, 1])
     assert not scripted.saves(1, disclosure={"shown_sites": ["s3"]})

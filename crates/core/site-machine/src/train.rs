@@ -25,6 +25,11 @@ impl TrainJob {
         &self.invitation
     }
 
+    /// A shown site that only scores has none.
+    pub fn has_weight(&self) -> bool {
+        self.weight > 0
+    }
+
     /// All that the trainer is told. `model` is the file with the invitation's hash, and `time_left` is what the
     /// site's own link leaves of the invitation's training time.
     ///
