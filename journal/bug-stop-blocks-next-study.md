@@ -19,7 +19,7 @@ This does not bind a coordinator that lies, which [has easier ways](../docs/thre
 
 - Its agent was restarted after its first upload for that model, or never heard of the study's end. A note on the disk would cover a restart, but an old copy of that disk would deny a release that has happened.
 - It had no seat among the holders, which happens in rounds of over 128 sites.
-- The quorum was so low that the holders could have opened a sum with hardly any of its own sites, as with 6 of 12 sites.
+- The quorum was so low that the holders could have opened a sum with hardly any of its own sites, as with 4 of 6, 5 of 8 or 7 of 12 sites.
 
 Run `study pause --at-version N`, and wait for that version before `study stop`. If it is too late for that, sign the next study with `accepted_risks = ["same_model"]`, as `status` advises. That reveals nothing if no sum was opened on the model, in any cluster.
 
