@@ -1,6 +1,6 @@
 # A waiver for one site exposed another that had stopped moving
 
-**Who found it.** We did, in 42 of the [10,000 seeded histories](one-gate.md#what-it-costs). The 60 that ran by default had no such case.
+**Who found it.** We did, by reading. It was our wrong guess at the cause of [another leak](bug-waiver-outlasts-its-steps.md), but a test showed that it was real too.
 
 **How it showed.** An idle site was counted in a lost sum, and left under a waiver. In the retry another site was idle. The two sums differed by that site's update, and no waiver named it.
 

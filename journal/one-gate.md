@@ -32,7 +32,7 @@ These options were weighed on paper, and not built.
 
 ## What it costs
 
-[`histories.rs`](../crates/core/ledger/tests/ledger/histories.rs) plays histories of twelve rounds among sites of 100 to 3,000 samples. They are far rougher than any real study: each round has a restore with a chance of 1 in 6, a changed weight or idle site with 1 in 8 each, and a rejected model with 1 in 4.
+[`histories`](../crates/core/ledger/tests/ledger/histories/mod.rs) plays histories of twelve rounds among sites of 100 to 3,000 samples. They are far rougher than any real study: each round has a restore with a chance of 1 in 6, a changed weight or idle site with 1 in 8 each, and a rejected model with 1 in 4.
 The attacker projects each site's update on the opened sums, and counts a leak beyond what the rule's nine tenths allow. It leaves out two sites that swap idleness within a step, and an update that dwarfs the others.
 
 NUMBERS

@@ -145,11 +145,25 @@ impl OpenedSums {
     }
 
     /// Takes the root's waiver for the newest version. Returns the time of the restore from a backup, if it ends one.
-    pub fn waive(&mut self, waiver: &RetryWaiver, charter: &Charter, roster: &Roster) -> Option<Time> {
-        let newest = self.newest();
+    pub fn waive(
+        &mut self,
+        waiver: &RetryWaiver,
+        charter: &Charter,
+        roster: &Roster,
+        format: Format,
+    ) -> Option<Time> {
+        let (newest, last) = (self.newest(), self.eras.len() - 1);
+        // No step was taken from a model that was only scored, so the restore has not undone one, and the waiver ends before it.
+        let is_beyond = last > newest
+            && !format.is_8()
+            && self.eras[last].scorings as usize == self.eras[last].opened.len();
+        let unchanged = is_beyond.then(|| self.eras[last].exempt.clone());
         // Later eras have opened sums only after a restore. A site that is gone would block each of them in turn.
         for era in self.eras.tail_mut(newest).filter(|it| !it.opened.is_empty()) {
             era.exempt.extend(numbers(&waiver.sites, roster));
+        }
+        if let Some(exempt) = unchanged {
+            self.eras.get_mut(last).exempt = exempt;
         }
         if self.kept_sites(charter).is_some() {
             self.newest_era().exempt.extend(numbers(&waiver.sites, roster));

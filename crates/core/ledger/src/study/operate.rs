@@ -168,7 +168,7 @@ impl Study {
         if let Some(site) = waiver.sites.iter().find(|site| roster.get(site).is_none()) {
             return Err(Rejection::UnknownSite(site.clone()));
         }
-        let restored_at = self.opened_sums.waive(waiver, &self.charter.body, roster);
+        let restored_at = self.opened_sums.waive(waiver, &self.charter.body, roster, audit.format);
         // The other sites get a fresh chance, before `status` asks the root to give up their protection too.
         self.rounds.forgive_all_but(&waiver.sites);
         audit.record(Event::RetryAllowed { waiver: signed, by: by.clone() });

@@ -172,6 +172,23 @@ fn status_names_the_waiver_if_an_idle_site_keeps_every_retry_from_reaching_the_g
     }
 }
 
+#[test]
+fn a_waiver_for_the_way_back_ends_before_a_model_that_was_only_scored() {
+    let mut rig = long_study(5, 4, |charter| charter.scores_last = true);
+    set_rounds(&mut rig, 1);
+    assert!(saves(&mut rig, &[60; 5], 0..5));
+    deal(&mut rig, &[60; 5]);
+    rig.seal_with(0..5);
+    rig.play_until(Stage::Unmask);
+    rig.send_releases(0..5).order(Decision::Score(None));
+    set_rounds(&mut rig, 9);
+    restore(&mut rig, 0);
+    rig.steer(Steering::AllowRetry(rig.waiver(&[0, 1, 2, 3, 4])));
+    assert!(saves(&mut rig, &[60; 5], 0..5));
+    lose_a_sum(&mut rig, &[60; 5], 0..5);
+    assert!(!saves(&mut rig, &[60; 5], 0..4) && saves(&mut rig, &[60; 5], 0..5));
+}
+
 /// Any two of the sums differ by enough. But the first less the other two leaves the last three sites.
 #[test]
 fn three_sums_may_not_combine_into_one_that_a_site_dominates() {

@@ -205,7 +205,7 @@ impl Study {
                 ensure(self.round(round).is_ok() && !format.is_8(), Flaw::WrongCap)?;
                 self.retries.restore_cap(weight_cap)?;
             }
-            Event::RetryAllowed { waiver, .. } => self.waive(&waiver, root_key)?,
+            Event::RetryAllowed { waiver, .. } => self.waive(&waiver, root_key, format)?,
             Event::Saved {
                 round,
                 version,
@@ -240,6 +240,7 @@ impl Study {
                 self.figure(metrics, &sites, format);
                 ensure(self.charter.scores_last && version == self.newest().0, Flaw::WrongScoring)?;
                 self.round(round)?.save(&sites)?;
+                self.retries.note_scored();
                 tally.counted += self.close_round();
             }
             Event::PatienceRanOut { version } => {
@@ -363,11 +364,16 @@ impl Study {
         Ok(())
     }
 
-    fn waive(&mut self, waiver: &Signed<RetryWaiver>, root_key: &PublicKey) -> Result<(), Flaw> {
+    fn waive(
+        &mut self,
+        waiver: &Signed<RetryWaiver>,
+        root_key: &PublicKey,
+        format: Format,
+    ) -> Result<(), Flaw> {
         let (newest, _) = self.newest();
         let waiver = waiver.verify(root_key).or(Err(Flaw::ForgedWaiver))?;
         ensure((waiver.study, waiver.version) == (self.digest, newest), Flaw::ForgedWaiver)?;
-        self.retries.exempt(&waiver.sites, &self.charter);
+        self.retries.exempt(&waiver.sites, &self.charter, format);
         if waiver.is_for_the_same_sites() {
             self.retries.allow_the_same_sites();
         }

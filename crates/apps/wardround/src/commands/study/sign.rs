@@ -223,7 +223,7 @@ fn describe_waiver(waiver: &RetryWaiver) -> String {
     if !waiver.sites.is_empty() {
         let sites = Vec::from_iter(waiver.sites.iter().map(Name::as_str)).join(", ");
         risks.push(format!(
-            "the whole update of {sites} may be exposed, in the next step and in each that a restore has undone. The \
+            "the whole update of {sites} may be exposed, in the next step and in each that a restore has undone or cut short. The \
              nodes can see it, and so can anyone who reads versions if the step was saved before."
         ));
     }
