@@ -126,7 +126,7 @@ safeguards: .venv-safeguards/ready
 	$(SAFEGUARDS) crates/core/site-machine --suites hostile --attacks-beside do_not_give_noise
 	$(SAFEGUARDS) crates/core/ledger --skip scheduler --suites ledger --skip-tests spoils_every_sum
 
-# The searches that are too long for `test`. They take about an hour on eight cores.
+# The searches that are too long for `test`. Each takes minutes or more.
 searches:
 	HISTORIES=3000 $(CARGO_TEST) --test ledger -- histories::
 	$(CARGO_TEST) --test ledger -- --ignored thousands_of_histories

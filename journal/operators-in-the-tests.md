@@ -36,3 +36,10 @@ From seed 2,000,000,000 on, [the operator](../testing/dst/src/operator/upkeep.rs
 Half of these seeds restore the cluster and go back before the first round. No seed restores a cluster that has trained since its backup, since the checkers know only one log.
 
 **Seed 601473** was the checker's mistake. It gave a voided upload 15 s, whatever its size. A site may now be late by as long as its upload takes on its link, but only while its bytes keep arriving. That seed no longer reaches the path, so the script `slow-resend` does.
+
+## Cover that earlier changes had lost
+
+- `make searches` runs the ignored searches. The audit log's test of scale had gone stale unnoticed, since its made-up log had unsigned acts and a charter for ten rounds. It is mended.
+- The test of a site that chooses its rounds had a limit seven times looser than its predecessor's. A search with 49 times the rounds has the old limit again. Each of its 6,095 uploads gained −0.005 deviations, where 0.039 is allowed. It takes six minutes of one core, so `make test` keeps the short run.
+- The binding test offers keys ahead as the agent does, and excuses only two forms of a statement, by name.
+- Real nodes are again seen to refuse an FP8 tensor that is not frozen, and to count an inquest.

@@ -8,7 +8,7 @@ use wardround_audit::{AuditStore, Evidence, Rewound, verify};
 use wardround_disk::Disk;
 use wardround_identity::{Root, Time};
 use wardround_merkle::{Frontier, verify_inclusion};
-use wardround_protocol::{AllianceEvent, Checkpoint, Event};
+use wardround_protocol::{AllianceEvent, Charter, Checkpoint, Event, Upload};
 
 use crate::story::*;
 
@@ -16,7 +16,7 @@ const ROUNDS: u64 = 3_000;
 const SITES: u32 = 250;
 
 #[test]
-#[ignore = "writes 370 MB and takes over a minute; run it with --release --ignored --nocapture"]
+#[ignore = "writes 370 MB and takes over a minute; `make searches` runs it"]
 fn three_thousand_rounds_are_stored_proved_and_verified() {
     let (folder, root) = (tempfile::tempdir().unwrap(), Root::generate(Vec::new()));
     let disk = Disk::open(folder.path()).unwrap();
@@ -42,20 +42,24 @@ fn three_thousand_rounds_are_stored_proved_and_verified() {
 fn write_study(store: &AuditStore, root: &Root) -> Frontier {
     let sites: Vec<_> = (0..SITES).map(|site| format!("site-{site}")).collect();
     let enrol = |site: &String| enrolled(root.sign(membership(site)));
-    let opening = [founded()]
-        .into_iter()
-        .chain(sites.iter().map(enrol))
-        .chain([started(root.sign(charter()), 3)])
-        .collect();
+    // A story signs the operator's acts.
+    let mut opening = Story::new();
+    (opening.root, opening.events) = (root.clone(), Vec::new());
+    let acts =
+        [founded()].into_iter().chain(sites.iter().map(enrol)).chain([started(root.sign(long_charter()), 3)]);
+    acts.for_each(|event| opening.add("opening", event));
+    let opening = opening.lines();
     let (mut frontier, mut appending) = (Frontier::default(), std::time::Duration::ZERO);
+    opening.iter().for_each(|line| frontier.push(line.as_bytes()));
+    store.append(&opening).unwrap();
     let mut record = |frontier: &mut Frontier, event| {
-        let line = line(frontier.size(), Time(START), event).to_json();
+        let line = line(frontier.size(), Time(START + opening.len() as u64), event).to_json();
         frontier.push(line.as_bytes());
         let began = Instant::now();
         store.append(&[line]).unwrap();
         appending += began.elapsed();
     };
-    for events in [opening].into_iter().chain((1..=ROUNDS).map(|round| round_events(round, &sites))) {
+    for events in (1..=ROUNDS).map(|round| round_events(round, &sites)) {
         events.into_iter().for_each(|event| record(&mut frontier, event));
         let checkpoint = root.cluster.key.sign(Checkpoint { size: frontier.size(), root: frontier.root() });
         record(
@@ -71,13 +75,25 @@ fn write_study(store: &AuditStore, root: &Root) -> Frontier {
     frontier
 }
 
+fn long_charter() -> Charter {
+    Charter { max_rounds: ROUNDS, ..charter() }
+}
+
 fn round_events(round: u64, sites: &[String]) -> Vec<Event> {
     let (all, context) = (sites.join(" "), context(round));
     let mut events = vec![
         Event::Invited { round, base_version: round - 1, quorum: SITES, sites: names(&all) },
         Event::CohortFormed { round, context, sites: SITES, holders: 128, threshold: 72, neighbours: 48 },
     ];
-    events.extend(sites.iter().map(|site| accepted(round, site)));
+    let study = long_charter().digest();
+    for site in sites {
+        let mut event = accepted(round, site);
+        if let Event::Accepted { hash, signature, .. } = &mut event {
+            *signature =
+                key(site).sign(Upload { study, round, site: name(site), context, hash: *hash }).signature;
+        }
+        events.push(event);
+    }
     events.extend([
         Event::Sealed { round, sites: names(&all) },
         Event::Confirmed { round },

@@ -207,6 +207,7 @@ impl History {
         let (sites, site) = (self.weights.len(), self.rng.random_range(0..self.weights.len()));
         if self.rng.random_ratio(1, 8) {
             self.weights[site] = (f64::from(self.weights[site]) * self.rng.random_range(0.8..2.0)) as u32;
+            self.weights[site] = self.study().charter.body.weight_of(self.weights[site].into());
         }
         if sites > 3 && !self.has_switched && self.rng.random_ratio(1, 8) {
             self.has_switched = true;

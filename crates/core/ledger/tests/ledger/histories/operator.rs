@@ -12,8 +12,8 @@ use wardround_identity::{Membership, Time};
 use wardround_ledger::{Backup, Command, Decision, Ledger, Outcome};
 use wardround_model::{Decay, Metrics, Schedule};
 use wardround_protocol::{
-    BACKUP_LEASE, BestRule, CapPermit, Charter, Graph, Mode, Operation, RetryWait, RetryWaiver, Risk,
-    RoundLimits, Settings, Steering,
+    BACKUP_LEASE, BestRule, CapObstacle, CapPermit, Charter, Graph, Mode, Operation, RetryWait, RetryWaiver,
+    Risk, RoundLimits, Settings, Steering,
 };
 
 use super::promises::{Promise, Promises};
@@ -281,6 +281,7 @@ impl History {
     fn restore_the_cluster(&mut self) {
         let Some(moment) = self.some_backup() else { return };
         self.verify_the_log();
+        let was_upgraded = self.rig.ledger.format() != Some(8);
         let (rig, format) = (&mut self.rig, moment.backup.format());
         let (ledger, lines) = moment.backup.restore(&rig.authority);
         self.promises.lock().unwrap().go_on_from(moment.promises, &ledger, &lines);
@@ -291,6 +292,9 @@ impl History {
         rig.apply(Command::Found { format, replicas: [0, 1, 2].into(), aggregators: [].into() });
         for boot_id in boot_ids(&[0, 1, 2]) {
             rig.apply(Command::Join { boot_id, replaces: None });
+        }
+        if was_upgraded {
+            rig.upgrade();
         }
         // Even a study that does not ask for the waiver may be given it.
         if self.rng.random() {
@@ -323,6 +327,9 @@ impl History {
         if wait.is_some() || self.is_calm {
             let permit = CapPermit { study: self.rig.study(), least_weight_cap: 1 };
             self.rig.steer(Steering::AllowCap(root().sign(permit)));
+        }
+        if let Some(CapObstacle::SumOpened { sites, .. }) = wait.map(|it| it.obstacle) {
+            self.waive(&Vec::from_iter((0..weights.len()).filter(|&site| sites.contains(&name(site)))));
         }
     }
 
