@@ -35,7 +35,16 @@ These options were weighed on paper, and not built.
 [`histories`](../crates/core/ledger/tests/ledger/histories/mod.rs) plays histories of twelve rounds among sites of 100 to 3,000 samples. They are far rougher than any real study: each round has a restore with a chance of 1 in 6, a changed weight or idle site with 1 in 8 each, and a rejected model with 1 in 4.
 The attacker projects each site's update on the opened sums, and counts a leak beyond what the rule's nine tenths allow. It leaves out two sites that swap idleness within a step, and an update that dwarfs the others.
 
-NUMBERS
+The table gives the share of histories that waited for the root at least once with all their sites online. We played 3,000 under the rules of 0.4.0, with a leader that was patched to follow them, and 10,000 under the gate.
 
-The new waits are those after a changed weight, a new key or an idle site. In the histories without any of those, going back needs `--same-sites` as before.
+| Sites | For `--same-sites`, before | After | For a waiver with names, before | After |
+|---|---|---|---|---|
+| 3 | 82% | 54% | 4% | 67% |
+| 5 | 79% | 42% | 1% | 79% |
+| 12 | 33% | 19% | 0% | 39% |
+
+Under the old rules, 1,442 of the 3,000 leaked. Under the gate, 62 of the 10,000 did at first, because [a waiver covered a step too many](bug-waiver-outlasts-its-steps.md). Seven were left after that fix.
+The test had not counted a waiver for the very next step if that model had only been scored. With that mended, the first 1,535 histories pass, which include the first of the seven.
+
+The new waits are those after a changed weight, a new key or an idle site, and before repeating a step that clips. In the histories without any of those, going back needs `--same-sites` as before.
 Going back to before an upgrade now needs a waiver with names. A lost sum at the upgrade needs none.

@@ -347,6 +347,9 @@ impl History {
             let named = Vec::from_iter((0..sites).filter(|&site| exposed.contains(&name(site))));
             self.waited_for_names |= online == sites;
             self.waive(&named);
+            // Such a waiver gives up the next step, even if the only sum on this model so far has scored it.
+            let era = *self.eras.last().unwrap();
+            self.waived.extend(named.iter().map(|&site| (era, site)));
         }
     }
 
