@@ -8,7 +8,7 @@ With no waiver at all, a step that lacked one large and two small sites gave the
 **The cause.** Older releases forgot a sum's weights when its step was saved, and the rule took unknown weights for safe. The mark for a cut tensor was one that `--same-sites` cleared.
 
 **The fix.** [The gate](one-gate.md) assumes the worst of every sum that an older release saved: any of its sites may have had another term. A new sum may share a site with it only if a waiver names all its sites, or if enough new sites join to hide the largest weight that the charter allows.
-Nothing hides a tensor that may have been cut. A sum that was opened and not saved still has its weights on record, so an ordinary upgrade makes no study wait.
+Nothing hides a tensor that may have been cut. A sum that was opened and not saved still has its weights on record, so an ordinary upgrade makes no study wait. Format 6 recorded no weights at all, so the migration takes them from the round under way. The stored alliance in that format stalled until it did.
 
 **What we did not take.** The audit log has the old weights, but the ledger cannot read it while it applies an entry. The counts of idle sites are nowhere.
 

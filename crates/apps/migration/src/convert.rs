@@ -18,6 +18,7 @@ pub(crate) fn alliance(mut old: old::Ledger) -> Result<import::Alliance> {
     let from_format =
         old.format().context("the old cluster never formed; start this release on empty folders")?;
     old.bring_studies_to_format_7();
+    old.note_weights_of_open_rounds();
     let convert =
         |it: &old::Study| study(it).with_context(|| format!("cannot convert the study {}", it.name()));
     Ok(import::Alliance {

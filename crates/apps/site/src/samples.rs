@@ -46,10 +46,10 @@ fn samples() {
     // The kit has these lines, so a new kind of them leaves the state folder's format as it is.
     let mut in_the_kit = Samples::new("site-kit", 1..=1);
     in_the_kit.json::<UsedModel>("freed model").check();
-    // A person writes the policy, and its own tests hold it to the hospital's guide.
+    // A person writes the policy, and its own tests hold it to the hospital's guide. `Keyed` reads a part of a used model.
     assert_every_type_is_sampled(
         &[samples, in_the_kit],
         &["apps/site", "core/site-machine"],
-        &["site::policy::"],
+        &["site::policy::", "site::agent::training::line_index::Keyed"],
     );
 }

@@ -24,6 +24,7 @@ pub struct Status {
     /// The digest of the study's charter, which is what a hospital approves.
     pub charter: Option<Digest>,
     /// The study's place in the order of starts. One that goes on after its end counts as started again.
+    #[serde(default)]
     pub turn: u64,
     /// The newest saved version; 0 before any study too.
     pub version: u64,

@@ -132,6 +132,11 @@ impl Ledger {
         self.studies.iter_mut().filter(|study| !study.has_format_7()).for_each(Study::begin_format_7);
     }
 
+    /// For the migration only. Format 6 records no opened sum's weights, but a round that is under way still has its own.
+    pub fn note_weights_of_open_rounds(&mut self) {
+        self.studies.iter_mut().for_each(|study| study.note_weights_of_open_round(&self.roster));
+    }
+
     fn reinstate(&mut self, site: Name, by: &Name, audit: &mut Audit) -> Result<(), Rejection> {
         if self.roster.get(&site).is_none() {
             return Err(Rejection::UnknownSite(site));

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::protocol::{AbortReason, Event, InquestCause, Mode, Refusal, SiteMessage};
+use crate::protocol::{AbortReason, Event, InquestCause, Mode, Refusal, SiteMessage, Stage};
 use crate::secagg::encoding::Calibration;
 use wardround_identity::{Digest, Name, PublicKey};
 
@@ -188,6 +188,16 @@ impl Study {
         self.calibration = held;
         shared.audit.record(Event::Opened { round: self.last_round });
         Outcome::Done
+    }
+
+    /// An earlier sum on the same model may have had other weights, so this notes none if there is one.
+    pub(crate) fn note_weights_of_open_round(&mut self, roster: &crate::ledger::Roster) {
+        if let Some(round) = self.round.as_ref().filter(|round| round.stage() == Stage::Unmask)
+            && let Some(sealed) = round.sealed()
+            && self.opened_sums.newest_era().opened.len() == 1
+        {
+            self.opened_sums.note_weights(round.weights(&sealed.sites(), roster));
+        }
     }
 
     fn save(&mut self, mut new: NewVersion, shared: &mut Shared) -> Outcome {
