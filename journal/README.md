@@ -189,6 +189,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Tests that had been loosened, and failures that had no cause](loosened-and-unexplained.md)
 - [Who used up the open files in a long partition](open-files.md)
 - [Two failures of the test suite on an overloaded machine](overloaded-suite.md)
+- [Seeded tests that vary what the operator does](operators-in-the-tests.md)
 
 ## Bugs of release 0.2.0 that are fixed
 
@@ -368,6 +369,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A deleted version stayed on the disks, or was still served](bug-deleted-version-stays.md)
 - [A folder that was migrated from stale reports could become the cluster](bug-lone-migrated-folder.md)
 - [A late update that named no round was counted in the next one](bug-unnamed-late-update.md)
+- [A member could add about 40 MB of audit lines a day](bug-member-fills-the-log.md)
 - [A metric named `provenance` hid the figures' provenance](bug-metric-named-provenance.md)
 - [A misplaced policy was ignored, and a study with "policy" in its name disabled the kit](bug-misplaced-policy.md)
 - [A model that was loaded and saved lost its ties](bug-loaded-model-loses-ties.md)
@@ -385,29 +387,49 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A safeguard typed below `[settings]` was signed and had no effect](bug-key-below-settings.md)
 - [A second alliance's admission replaced a kit's root key](bug-accept-replaces-the-root.md)
 - [A setting could erase `ACCEPTED RISK` from the screen](bug-setting-erases-the-terms.md)
+- [A shown site that only scores withdrew from every round](bug-scoring-site-withdraws.md)
 - [A site deleted the local tensors of the best version, and of any that the study went back to](bug-local-tensors-deleted.md)
 - [A site missed the round that waited for its hours](bug-hours-lose-invitation.md)
 - [A site that left a study kept its upload, with the secrets that unmask it](bug-secrets-after-leaving.md)
+- [A site that only scores had every round with named sums aborted](bug-scoring-site-disagrees.md)
+- [A site that was broken from the start spoiled the first version](bug-first-round-unclipped.md)
 - [A site whose samples changed after each task kept withdrawing](bug-changing-samples.md)
+- [A slip in its value let a safeguard below `[settings]` be signed](bug-slip-hides-a-misplaced-key.md)
+- [A small site's only record was logged exactly](bug-lone-record.md)
+- [A step of zeros made the retry rule forget the sums on a model](bug-step-of-zeros.md)
 - [A study could start outside its signed time box](bug-start-outside-the-time-box.md)
 - [A study that the backup lacked opened a second sum with no waiver](bug-restarted-study-no-waiver.md)
+- [A sum of release 0.4.0 let two later sums differ by one site that began to move](bug-idle-count-across-the-upgrade.md)
 - [A sum that one site alone moved was opened, if it moved only integers](bug-lone-integer-mover.md)
 - [A tie with one frozen or local name stopped the learning](bug-tie-across-kinds.md)
 - [A torn line in the kit's list of state folders swallowed the next one](bug-torn-list-of-state-folders.md)
+- [A void permission to delete came back when the study stopped again](bug-void-deletion-returns.md)
+- [A waiver exposed its sites in one more step than it had said](bug-waiver-outlasts-its-steps.md)
+- [A waiver for one site exposed another that had stopped moving](bug-idle-site-under-a-waiver.md)
+- [A wide table grew wrong trees](bug-wide-forests.md)
 - [A wrong `--out` replaced the root key, and a failed download destroyed the model behind a link](bug-out-replaces-keys.md)
+- [After going back, a study with named sums asked for a waiver that could not help it](bug-waiver-omits-a-kept-site.md)
 - [After going back, the best version could be the untrained model](bug-best-is-the-untrained-model.md)
+- [After the upgrade, a rule deleted a version that had reached its target under 0.4.0](bug-upgrade-forgets-a-target.md)
+- [An absent shown site made a worse version the best](bug-shown-site-spoils-the-best.md)
 - [An admission displaced another hospital, and old admissions undid renewals](bug-admissions-displace-members.md)
 - [An agent asked for a deleted version for ever](bug-deleted-download.md)
+- [An agent read its kit's whole history four times in every round](bug-agent-rereads-its-history.md)
 - [An agent that was upgraded before the nodes locked its hospital out](bug-early-agent.md)
 - [An amendment during the scoring round renewed no patience](bug-amendment-renews-no-patience.md)
 - [An exported folder loaded rounded, or not at all](bug-exported-folders.md)
+- [An idle site had every retry aborted, and `status` named no way on](bug-idle-wait-unexplained.md)
 - [An operator's act made a version that no node had](bug-version-that-nobody-has.md)
 - [An unchanged study of release 0.2.0 could be neither started nor amended](bug-old-first-model-refused.md)
+- [An update in half precision, or signs under a weight decay, could be read from one sum](bug-update-on-its-own-grid.md)
+- [Another learning rate between two sums on one model showed the clipped site's update](bug-other-training-shows-the-clipped.md)
 - [Approvals were matched by the shape of their names](bug-approvals-by-name.md)
+- [Approving a series ended the approval of another study](bug-series-ends-another-approval.md)
 - [Changed samples, or idle sites, left one site's update as the difference of two sums](bug-terms-differ.md)
 - [Cox regression diverged on a strong risk factor](bug-newton-overshoots.md)
 - [Damaged frozen tensors reached a restarted trainer](bug-damaged-frozen-part.md)
 - [Damaged local tensors were used, and the sound copy was then deleted](bug-damaged-local-tensors.md)
+- [Extending an ended run split a series' hospitals between two runs](bug-extended-run-splits-a-series.md)
 - [FLARE scripts failed in every second round, grew, or were killed while they loaded](bug-flare-process.md)
 - [FedAdam with a low `beta2` missed its precision fiftyfold](bug-adaptive-divisor.md)
 - [Finished studies stayed in every snapshot, and slowed the later ones](bug-finished-studies-fill-snapshots.md)
@@ -420,17 +442,24 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [Idle or absent sites stalled a study, or flattened its weights for good](bug-idle-sites-flatten-weights.md)
 - [Intact replicas elected nobody](bug-intact-replicas-elect-nobody.md)
 - [Missing values were used as numbers](bug-missing-values.md)
+- [Named columns broke an exported forest, and Table 1 refused a structured array](bug-algorithm-inputs.md)
 - [Named columns were pooled by position](bug-column-order.md)
+- [One backup by root stopped the service's backups](bug-backup-by-root.md)
 - [One damaged optimizer state made a whole backup useless](bug-optimizer-state-spoils-backup.md)
+- [One missing store of the archive kept every node from starting](bug-missing-archive-stops-nodes.md)
 - [One real-valued figure in a hundred was blurred as a count](bug-real-figures-blurred.md)
 - [One study's lost model took every study down](bug-one-lost-model-stops-all.md)
+- [One study's lost newest version stopped every backup](bug-lost-version-stops-backups.md)
 - [Pooling shards rounded a mean, and one hospital's count showed](bug-shards-rounded-means.md)
 - [Ranks that disagreed were counted](bug-ranks-differ.md)
 - [Rare stalls of a majority that runs](bug-rare-stalls-of-replicas.md)
 - [Refusals were logged under a study that they did not concern](bug-refusals-in-the-wrong-study.md)
+- [Renewed kits guarded nothing until the next audit line](bug-renewed-kits-guard-nothing.md)
 - [Rounding spoiled regressions with many columns or odd units](bug-regression-rounding.md)
 - [Running agents ignored a restored cluster's changes of nodes](bug-agents-lose-restored-cluster.md)
+- [SCAFFOLD saved a version made from noise while the sites' packages differed](bug-scaffold-mixed-packages.md)
 - [SCAFFOLD stopped after a restore, and once it had converged](bug-scaffold-stops.md)
+- [Setting a limit on a full disk damaged the budget](bug-full-disk-damages-a-budget.md)
 - [Several commands said what was not so, or panicked on a full disk](bug-commands-say-untruths.md)
 - [Shown sites undercut a hospital's `least_quorum`](bug-shown-sites-undercut-the-quorum.md)
 - [Small entries filled the disks through the log](bug-log-outgrows-its-bound.md)
@@ -438,12 +467,14 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [The Python package destroyed earlier files](bug-python-overwrites.md)
 - [The advice of `status` could lose saved versions](bug-advice-to-trust-an-old-disk.md)
 - [The agents of a series missed a restore](bug-series-misses-a-restore.md)
+- [The cap changed for sites that then failed, and showed another site's update](bug-cap-changed-in-vain.md)
 - [The example in R sent an infinite loss as text](bug-infinite-loss-in-r.md)
 - [The exports crashed on a shown site's hidden figure](bug-export-crashes.md)
 - [The site's service stopped every trainer with several ranks](bug-service-stops-ranks.md)
 - [Three rules for a failed write, and none for quotas or inodes](bug-three-rules-for-a-failed-write.md)
 - [Two agents of one hospital worked for one study, which then saved nothing](bug-two-agents-in-one-study.md)
 - [Two alerts fired for healthy studies, and the dashboard called a stalled one healthy](bug-monitors-mislead.md)
+- [Two clean restarts left farewells that waited for each other](bug-farewells-wait-for-each-other.md)
 - [Two runs of a series gave one hospital's named sums](bug-series-sums-subtract.md)
 - [Two studies that started at once passed the rule on one model](bug-two-starts-at-once.md)
 - [Two tensors that move alike showed which rows a hospital had blurred](bug-twins-show-the-blur.md)
@@ -460,26 +491,27 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [`dev` overwrote the last run's history and best model](bug-dev-loses-the-best.md)
 - [`doctor` ran the trainer unconfined, and passed what the agent refuses](bug-doctor-misses.md)
 - [`ssh` failed as a confined launcher](bug-ssh-as-a-launcher.md)
+- [`status` did not say that a node still ran the old release](bug-status-hides-an-old-node.md)
 - [`task.add` lost the batches of threads and child processes](bug-lost-batches.md)
 
 ## Bugs that are open
 
 [The README](../README.md#known-issues) sorts these by the harm that they do.
 
-- [A bit that flips in a node's memory goes unnoticed in four places](bug-unchecked-flips.md)
+- [A bit that flips in a node's memory can change a round's metrics](bug-unchecked-flips.md)
 - [A confined trainer keeps the network, its user's other rights and copies of the kit](bug-trainer-keeps-rights.md)
 - [A contested tensor names the honest site whose update differs](bug-contested-tensor.md)
 - [A copy of a state folder gives the round's update](bug-state-folder-shows-update.md)
 - [A crafted model makes a patient's record readable from the sum](bug-crafted-models.md)
+- [A fall of the cap on weights can show one site's update beside the last version](bug-cap-shows-a-site.md)
 - [A false median switches the signed clipping off](bug-false-median.md)
 - [A flood's last requests are not counted if their node stops](bug-refusals-lost-at-a-stop.md)
 - [A hostile site can choose the side of the versions that count it](bug-side-spoiled.md)
 - [A hostile trainer could reach some of what its confinement is to hide](bug-trainer-escapes.md)
-- [A hung trainer holds a round for more than ten time boxes if those are very short](bug-more-than-ten-boxes.md)
+- [A hung trainer holds a round for more than ten time boxes if no other site can take its place](bug-more-than-ten-boxes.md)
 - [A large model's round is repeated where release 0.3.0 saved it](bug-needless-repeats.md)
 - [A launcher that relays through pipes carries the unmasked update](bug-launchers-carry-updates.md)
 - [A lying coordinator can save a model that is not the mean](bug-false-mean.md)
-- [A member can add about 40 MB of audit lines a day](bug-member-fills-the-log.md)
 - [A migrated study keeps the faults of its first model](bug-old-first-models.md)
 - [A missing site holds a round for a day, or a study of named sums for good](bug-required-site-missing.md)
 - [A named sum can show a single patient](bug-sums-show-patients.md)
@@ -498,12 +530,14 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A site that claims many records holds a round for ten boxes](bug-claimed-records-stretch.md)
 - [A site that is restored from a copy forgets what it has sent and spent](bug-restored-site-forgets.md)
 - [A site that is revoked after the opening is still counted](bug-revoked-after-the-opening.md)
+- [A site that missed the end of a stopped study refuses its last version](bug-stop-blocks-next-study.md)
 - [A site's absence can choose the best version](bug-best-of-other-sites.md)
 - [A small study waits for the root where going on would expose a site](bug-retry-waits-for-root.md)
 - [A spoiler can go unnamed, or return](bug-spoiler-unnamed.md)
 - [A study stalls on a needed site whose few values cannot be blurred](bug-few-values-stall.md)
 - [A sum that is only just balanced is still nearly its heaviest site's update](bug-heavy-site-shows.md)
 - [A version can be the update of one site whose step dwarfs all the others](bug-large-update-shows.md)
+- [A version whose mistakes are all at one or two sites cannot be the best](bug-best-is-hidden.md)
 - [A withdrawal can tell a lying coordinator whether a patient is at a named site](bug-telling-withdrawal.md)
 - [After `--trust-disk`, a silent replica that comes back can vouch for an old disk](bug-forced-start-leaves-a-proof.md)
 - [After most machines are put back whole, `mend-logs` can join two histories](bug-restored-machines-reuse-ids.md)
@@ -530,12 +564,11 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [Some caps on weights never rise again](bug-cap-stays-low.md)
 - [The monitoring port names the studies, and an export shows other studies' pace](bug-studies-show-to-outsiders.md)
 - [The retry of an aborted sum can show how a site's records have changed](bug-retry-shows-records.md)
-- [The sites refuse the last version of a study that was stopped in mid-round](bug-stop-blocks-next-study.md)
 - [The time at which a site comes online is outside its epsilon](bug-outside-epsilon.md)
 - [The waiver that ends a wait for a missing site shows that site's update](bug-waiver-shows-update.md)
-- [Tied weights that the first model does not note can drift apart, or use up the clip](bug-ties-unnoticed.md)
+- [Tied weights that start as a constant, and have no note, can drift apart, or use up the clip](bug-ties-unnoticed.md)
 - [Two attempts at a round show the nodes one site's size class](bug-size-classes.md)
-- [Two evaluations of one model can show one hospital's figures](bug-figures-of-one-model.md)
+- [Two evaluations of nearly the same model can show one hospital's figures](bug-figures-of-one-model.md)
 - [Two studies from nearly the same model show a hospital's update](bug-nearly-equal-models.md)
 - [Updates with few values can still be read in some cases](bug-blur-leaves-traces.md)
 - [Versions and the log are lost if every copy of them is](bug-every-copy-lost.md)
@@ -544,6 +577,6 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [With named sums, one site can have every round aborted](bug-one-site-disagrees.md)
 - [With noise, an agent passes its bound on memory](bug-noise-needs-memory.md)
 - [With one replica of three gone, another that loses power waits for an operator](bug-power-loss-with-one-gone.md)
-- [Without noise, a value that only one site moved shows in the sum, and so does an update on a grid of its own](bug-values-show-in-sum.md)
+- [Without noise, a value that only one site moved shows in the sum, and so does an update that was rounded to a fine grid](bug-values-show-in-sum.md)
 - [Without noise, sums over different sets of sites can be subtracted](bug-sums-subtract.md)
 - [`audit verify` takes the weight of an absent site on trust](bug-cap-weights-unproven.md)
