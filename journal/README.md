@@ -190,6 +190,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Who used up the open files in a long partition](open-files.md)
 - [Two failures of the test suite on an overloaded machine](overloaded-suite.md)
 - [Seeded tests that vary what the operator does](operators-in-the-tests.md)
+- [Independent tests of the fixes after release 0.4.0](testing-the-fixes.md)
 
 ## Bugs of release 0.2.0 that are fixed
 

@@ -1568,3 +1568,25 @@ Replicas now verify the evidence against a dealer, which changed two tests. A se
 A second reader found the tests that changed with the returning replica, absent heavy sites and Hugging Face folders as strict as before, with one exception. No test covers a node's own refusal of an FP8 tensor that is not frozen, which parsing used to give.
 
 A second reader also went through [the ninth check's table of changed tests](promise-check.md#changed-tests), and the code of `rounds.nobody_convicted`. That rule still allows no blame in an episode without a cheat.
+
+## For the fixes after release 0.4.0
+
+A second reader went through every changed or removed line in the tests, the checkers and the episodes. No scenario changed. The changes that are not listed here are mechanical, moved whole, or stricter.
+
+| Test | Verdict |
+|---|---|
+| `test_a_site_keeps_the_local_tensors_of_the_best_version…` | **Was weaker:** nothing showed any more that a real site deletes a deleted version's file. Restored. |
+| `test_one_trainer_with_few_values_cannot_stop_a_study_unnamed` (6 to 7 sites) | **Weaker, as the product is:** an idle site hides nobody, so six sites now wait. That case moved to the test that demands the name. A cost in availability. |
+| `a_site_that_swings_the_median_report…` (8 sites in place of 4 at the limit 1e8) | **Changed workload:** the old one has one visible mover, whose sum must stay closed. The limits are the same. |
+| `trainers_at_the_signed_limit_are_clipped…` | One repeat is allowed in version 1, which must now be clipped too. Right; a cost of one round. |
+| `child.rs` (three scripts name a round) | Right: a trainer that skips and never names a round is now replaced, which a new test shows. A cost for such trainers. |
+| `check_choices.py` passes over up to three partial figures; `check_episode.py` and `weights.rs` accept a rising cap | They follow the new rules, and check each rise. `weights.rs` is stricter. |
+| `retry.rs` in testing/checker | It excuses a wait for any lopsided combination, which it now also forbids. |
+| `backup-of-an-empty-cluster`, `folders.rs` (accept-loss); `former_nodes.rs`; `test_upgrade.py` (`--trust-disk`); `--new-key`; `tied = {}`; `test_restores.py` (waiver) | New refusals stand before the old set-up. What is asserted afterwards is the same. |
+| `damage_contents` in place of `flip_a_bit` | Right: a damaged trailer is now mended, so the old damage lost nothing. |
+| `test_streaming.py`, `test_lost_versions.py` (no `--skip-damaged-versions`) | The option now allows these losses; the default must still refuse. |
+| `test_full_disks.py`, `deletion.rs` | A backup holds versions only while it runs (O1). Still exact. |
+| `heavy_sites.rs`, `changed_weights.rs`, `clipping.rs` | They pin the new rules exactly; the old refusals are kept with two movers and for a lone heavy site. |
+| `test_same_model.py` (negative zeros) | The cluster now recognizes float64, so the sites' own defence needs another disguise. `values.rs` covers formats. |
+| `blur.rs` (second tensor differs); quartiles by interpolation; refusals with no study or round; audit newline needs no fetch | They follow intended changes, with the same tolerances. |
+| `a_site_sends_no_update_that_moves_a_tie…`, `thief.rs`, expected failures with new workloads | The harm is still forbidden; a fixed case became a passing test. |

@@ -1,0 +1,26 @@
+# Independent tests of the fixes after release 0.4.0
+
+Each test used the unchanged programs as real processes, repeated every find, and showed that it passes without its trigger. The bugs' own entries give these ids.
+
+| Ids | What was tested | On | New finds |
+|---|---|---|---|
+| F | The core, with a record of clients | Release 0.4.0 | 6 |
+| G | The clients and connectors | Release 0.4.0 | 17 |
+| J | The operator's tools | Release 0.4.0 | 8 |
+| Q | The fixes of backups, commands and the agent | The first fixes | 10 |
+| Y | The core, with a record of clients | `f4b4ad57` | 5 |
+| Z | The clients and algorithms | `f4b4ad57` | 11 |
+| S | The operator's tools and the upgrade | `f4b4ad57` | 8 |
+| QB | The next fixes of the nodes and the agent | `1abe83df` | 5 |
+| QC | The next fixes of metrics and connectors | `1abe83df` | 6 |
+
+A few bugs were found twice. About half of the finds from Q on were caused by a fix, or were a gap in one. Most of those came from two fixes that were each tested alone, such as the check for a stale weight beside the site that only scores.
+
+## The promises
+
+| Record | Broken | Held | Not checked |
+|---|---|---|---|
+| F | 14 | 87 | 104 |
+| Y | 12 | 120 | 73 |
+
+Y broke B8, B15, D10, D15, D31, D38, N5, N16, N17, N41, N58 and N88, all through its five finds. *Held* means only that these runs, with 4 to 20 sites, did not break the promise. [The known issues](../README.md#known-issues) break more. None of about 1,400 versions that were saved under faults was lost or wrong.
