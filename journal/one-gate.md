@@ -44,7 +44,7 @@ The table gives the share of histories that waited for the root at least once wi
 | 12 | 33% | 19% | 0% | 39% |
 
 Under the old rules, 1,442 of the 3,000 leaked. Under the gate, 62 of the 10,000 did at first, because [a waiver covered a step too many](bug-waiver-outlasts-its-steps.md). Seven were left after that fix.
-The test had not counted a waiver for the very next step if that model had only been scored. With that mended, the first 1,535 histories pass, which include the first of the seven.
+The test had not counted a waiver for the very next step if that model had only been scored. With that mended, one of the 10,000 leaks, seed 6344. It looks like [two idle sites that swap](bug-idle-sites-swap.md), but we have not traced it.
 
 The new waits are those after a changed weight, a new key or an idle site, and before repeating a step that clips. In the histories without any of those, going back needs `--same-sites` as before.
 Going back to before an upgrade now needs a waiver with names. A lost sum at the upgrade needs none.
