@@ -411,6 +411,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A wrong `--out` replaced the root key, and a failed download destroyed the model behind a link](bug-out-replaces-keys.md)
 - [After going back, a study with named sums asked for a waiver that could not help it](bug-waiver-omits-a-kept-site.md)
 - [After going back, the best version could be the untrained model](bug-best-is-the-untrained-model.md)
+- [After one missed round, the largest hospital was never counted again](bug-heavy-site-never-returns.md)
 - [After the upgrade, a rule deleted a version that had reached its target under 0.4.0](bug-upgrade-forgets-a-target.md)
 - [An absent shown site made a worse version the best](bug-shown-site-spoils-the-best.md)
 - [An admission displaced another hospital, and old admissions undid renewals](bug-admissions-displace-members.md)
@@ -418,11 +419,12 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [An agent read its kit's whole history four times in every round](bug-agent-rereads-its-history.md)
 - [An agent that was upgraded before the nodes locked its hospital out](bug-early-agent.md)
 - [An amendment during the scoring round renewed no patience](bug-amendment-renews-no-patience.md)
+- [An elastic net on sparse records counted as having few values](bug-elastic-net-blurred.md)
 - [An exported folder loaded rounded, or not at all](bug-exported-folders.md)
 - [An idle site had every retry aborted, and `status` named no way on](bug-idle-wait-unexplained.md)
 - [An operator's act made a version that no node had](bug-version-that-nobody-has.md)
 - [An unchanged study of release 0.2.0 could be neither started nor amended](bug-old-first-model-refused.md)
-- [An update in half precision, or signs under a weight decay, could be read from one sum](bug-update-on-its-own-grid.md)
+- [An update in half precision could be read from one sum](bug-update-on-its-own-grid.md)
 - [Another learning rate between two sums on one model showed the clipped site's update](bug-other-training-shows-the-clipped.md)
 - [Approvals were matched by the shape of their names](bug-approvals-by-name.md)
 - [Approving a series ended the approval of another study](bug-series-ends-another-approval.md)
@@ -499,6 +501,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 
 [The README](../README.md#known-issues) sorts these by the harm that they do.
 
+- [A FLARE site that only scores never has a figure](bug-flare-scoring-site.md)
 - [A bit that flips in a node's memory can change a round's metrics](bug-unchecked-flips.md)
 - [A confined trainer keeps the network, its user's other rights and copies of the kit](bug-trainer-keeps-rights.md)
 - [A contested tensor names the honest site whose update differs](bug-contested-tensor.md)
@@ -515,6 +518,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A lying coordinator can save a model that is not the mean](bug-false-mean.md)
 - [A migrated study keeps the faults of its first model](bug-old-first-models.md)
 - [A missing site holds a round for a day, or a study of named sums for good](bug-required-site-missing.md)
+- [A misspelled safeguard below `[settings]` is signed as a trainer's setting](bug-misspelled-safeguard.md)
 - [A named sum can show a single patient](bug-sums-show-patients.md)
 - [A needed site that loses its state in two spoiled rounds needs an operator](bug-state-lost-twice.md)
 - [A needed site that reboots before its upload costs everyone's round](bug-reboot-costs-the-round.md)
@@ -541,6 +545,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A version whose mistakes are all at one or two sites cannot be the best](bug-best-is-hidden.md)
 - [A withdrawal can tell a lying coordinator whether a patient is at a named site](bug-telling-withdrawal.md)
 - [After `--trust-disk`, a silent replica that comes back can vouch for an old disk](bug-forced-start-leaves-a-proof.md)
+- [After going back, a forest's study can finish without all its trees](bug-forest-ends-short.md)
 - [After most machines are put back whole, `mend-logs` can join two histories](bug-restored-machines-reuse-ids.md)
 - [Among more than twelve very unequal sites, the search can miss a safe retry](bug-retry-search-misses.md)
 - [An agent that stops for lack of time shows a bound on its number of patients](bug-refusal-shows-patient-count.md)
@@ -548,6 +553,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [An aggregator that lies can keep the sites that poll it out of every round](bug-aggregator-holds-its-sites.md)
 - [An honest neighbour of two silent sites is benched](bug-honest-neighbour-benched.md)
 - [An honest site that reboots before an honest wrap is suspended](bug-reboot-before-a-wrap.md)
+- [Approving the series `covid` ends the approvals that release 0.4.0 stored for `covid-19` and `covid-20`](bug-old-studies-look-like-runs.md)
 - [At a coarse `precision`, a light site can send more than its share](bug-rounding-room.md)
 - [Benching does not find two poisoners](bug-two-poisoners.md)
 - [Colluders cost one round each](bug-colluders-cost-rounds.md)
@@ -564,6 +570,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [Small counts can still follow from figures that are shown](bug-other-counts-show.md)
 - [Some caps on weights never rise again](bug-cap-stays-low.md)
 - [The monitoring port names the studies, and an export shows other studies' pace](bug-studies-show-to-outsiders.md)
+- [The only run left of a series from release 0.4.0 stays approved when a shorter series replaces it](bug-last-old-run-stays-approved.md)
 - [The retry of an aborted sum can show how a site's records have changed](bug-retry-shows-records.md)
 - [The time at which a site comes online is outside its epsilon](bug-outside-epsilon.md)
 - [The waiver that ends a wait for a missing site shows that site's update](bug-waiver-shows-update.md)
@@ -571,6 +578,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [Two attempts at a round show the nodes one site's size class](bug-size-classes.md)
 - [Two evaluations of nearly the same model can show one hospital's figures](bug-figures-of-one-model.md)
 - [Two studies from nearly the same model show a hospital's update](bug-nearly-equal-models.md)
+- [Under a keep rule, restoring an old backup can reset a site's local tensors](bug-old-backup-lacks-local-tensors.md)
 - [Updates with few values can still be read in some cases](bug-blur-leaves-traces.md)
 - [Versions and the log are lost if every copy of them is](bug-every-copy-lost.md)
 - [While the cap on weights may not fall, an idle site can have every round aborted](bug-idle-site.md)
@@ -581,3 +589,5 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [Without noise, a value that only one site moved shows in the sum, and so does an update that was rounded to a fine grid](bug-values-show-in-sum.md)
 - [Without noise, sums over different sets of sites can be subtracted](bug-sums-subtract.md)
 - [`audit verify` takes the weight of an absent site on trust](bug-cap-weights-unproven.md)
+- [`ssh` inside a confined launcher's script refuses the system's included configuration files](bug-ssh-inside-a-script.md)
+- [`study restore` accepts a way back that later needs a waiver of every site's protection](bug-restore-warns-too-late.md)

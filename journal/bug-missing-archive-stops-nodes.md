@@ -1,6 +1,6 @@
 # One missing store of the archive kept every node from starting
 
-**Who found it.** An independent test of the operator's tools (S6).
+**Who found it.** An independent test of the operator's tools (S6). A test of the fix found that it missed a path with `..` (QD4).
 
 **How it showed.** One of the archive's two folders was not mounted. Running nodes outlasted that, but each one that restarted exited, so a power cut stopped all studies. A running node could also make the folder again, on its own disk, and count that as the second copy.
 

@@ -1,4 +1,4 @@
-# An update in half precision, or signs under a weight decay, could be read from one sum
+# An update in half precision could be read from one sum
 
 **Who found it.** Independent reviews of earlier releases (K25, K105).
 
@@ -7,10 +7,10 @@
 **The cause.** A site chose its [format noise](format-noise.md) by its new values, which showed no grid. And it counted an update's distinct values with the decay in them, though anyone can take the decay off.
 
 **The fix.** A site now also asks whether its update is a difference of two numbers in float16 or bfloat16, or is one such number, and adds that format's noise if so. It takes four different odd numbers of steps to convince it, so constants, round numbers and counts are left alone.
-It also looks for few values once the decay is taken off. It finds the decay as the slope on which most pairs of elements agree.
+We also looked for few values once the decay was taken off, as the slope on which most pairs of elements agree. That [caught honest trainers](bug-elastic-net-blurred.md), and was undone.
 
 The search for few values ignores the new noise. That noise could make a quantized update look varied without filling its gaps.
 
 **The tests** are in [`encoder/digits.rs`](../crates/core/encoding/tests/encoder/digits.rs), from `an_update_on_a_fine_grid_of_its_own_is_hidden_or_warned_of` on. The attack now reads under 0.5% of the values.
 
-**The cost.** Such a trainer's step is as noisy as that of one which keeps its weights in half precision. A site that sends a few steps of Lion now blurs them or withdraws, as it always did without a decay. Each site makes two more passes over an update that is in its cache.
+**The cost.** Such a trainer's step is as noisy as that of one which keeps its weights in half precision. Each site makes two more passes over an update that is in its cache.

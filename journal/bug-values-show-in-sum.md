@@ -1,6 +1,6 @@
 # Without noise, a value that only one site moved shows in the sum, and so does an update that was rounded to a fine grid
 
-**This bug is open.** [Half precision and signs under a weight decay](bug-update-on-its-own-grid.md) are fixed.
+**This bug is open.** [Half precision](bug-update-on-its-own-grid.md) is fixed.
 
 **How it shows.** Independent reviews found it (K25). If only one hospital's patients have some code, the step of that code's embedding is that hospital's update. And if all trainers round their updates to a grid with hundreds of values, such as four decimals, a lighter site's values can be read from the sum. Nothing warns of either.
 

@@ -1590,3 +1590,19 @@ A second reader went through every changed or removed line in the tests, the che
 | `test_same_model.py` (negative zeros) | The cluster now recognizes float64, so the sites' own defence needs another disguise. `values.rs` covers formats. |
 | `blur.rs` (second tensor differs); quartiles by interpolation; refusals with no study or round; audit newline needs no fetch | They follow intended changes, with the same tolerances. |
 | `a_site_sends_no_update_that_moves_a_tie…`, `thief.rs`, expected failures with new workloads | The harm is still forbidden; a fixed case became a passing test. |
+
+Another reader went through the first reader's own changes, without running them.
+
+| Test or checker | As strict as before? |
+|---|---|
+| dst `progress.rs` (K91) | **Looser, rightly.** It excuses a site only if it sent bytes in the last 15 s, and for at most its largest upload's time on its link. The 90 s limit stays. |
+| dst `chain.rs`, `mean.rs`, `sums.rs` | Yes. They add cases for going back and lost versions, and a copy must have its source's hash. |
+| dst `retry.rs` | Yes, without going back. Two gaps after it: it demands no `--same-sites` waiver for a repeated step, and a waiver covers a last era that was only scored, so it would miss `waiver-outlasts-its-steps`. |
+| dst `files.rs` | Yes, while the ledger has replicas. It checks nothing before a restored cluster has formed. |
+| dst `waivers.rs` | **Looser.** Whenever the product says `repeats_a_saved_step`, the root signs whatever is asked, without `has_a_safe_set` or `names_few_enough`. So a needless or too wide waiver (as in `waiver-omits-a-kept-site`) passes. A changed weight sets that flag too (`note_cohort`), not only going back. It now does so only in a study that has gone back, which no older seed does. |
+| `check_episode.py` (K93) | **Slightly looser, rightly.** It judges the set that the log accepted, and still excuses only sites that were left out. The episode was not replayed. In the same diff, `cap_raised` is checked, but the value of `cap_restored` is taken from the log. |
+| sim `inject/operator.rs` (K92) | Right. True weights replace unknown ones, so the root also signs where a set only seemed safe. |
+| sim `now_us` (K92) | Yes. It takes off only the injected error of the clock. |
+| audit `scale.rs` | Yes. Sizes and assertions are the same; only the made-up log was mended. |
+| ledger `histories/mod.rs` (1da0a1c3) | **Slightly looser, rightly.** It excuses only sites that the root has just named, in the current era, which `OpenedSums::waive` exempts too. An older gap: the attacker's `waived` is never cleared, though the product's waiver lasts for one pass, so a leak of that site on a later pass is not seen. |
+| site `samples.rs` (since 79bb4641) | It exempts one more type, `line_index::Keyed`, described as a partial reader of a sampled type. Otherwise the same. |

@@ -13,6 +13,7 @@ Each test used the unchanged programs as real processes, repeated every find, an
 | S | The operator's tools and the upgrade | `f4b4ad57` | 8 |
 | QB | The next fixes of the nodes and the agent | `1abe83df` | 5 |
 | QC | The next fixes of metrics and connectors | `1abe83df` | 6 |
+| QD | The next fixes of the gate, the cap and the encoding | `79bb4641` | 5 |
 
 A few bugs were found twice. About half of the finds from Q on were caused by a fix, or were a gap in one. Most of those came from two fixes that were each tested alone, such as the check for a stale weight beside the site that only scores.
 

@@ -88,8 +88,11 @@ def test_no_version_leaves_the_nodes_for_a_single_store(mishaps, second, reason)
     assert not mishaps.audit("archived") and not list((mishaps.folder / "archive").iterdir())
 
 
-def test_nodes_start_while_one_store_is_away_and_use_it_once_it_is_back(mishaps):
+@pytest.mark.parametrize("detour", ["", "root/../"])
+def test_nodes_start_while_one_store_is_away_and_use_it_once_it_is_back(mishaps, detour):
     intact = use_two_folders(mishaps)[0].read_bytes()
+    assert "--archive archive" in mishaps.node_options
+    mishaps.node_options = mishaps.node_options.replace("--archive ", f"--archive {detour}")
     first, second = (mishaps.folder / folder for folder in FOLDERS)
     mishaps.end(*(f"node-{node}" for node in NODES))
     away = first.rename(mishaps.folder / "away")

@@ -26,7 +26,7 @@ impl Env {
             return None;
         };
         // Even the same sites need a waiver to repeat a saved step, which the search for a safe set does not know.
-        if repeats_a_saved_step {
+        if repeats_a_saved_step && !study.versions().returns().is_empty() {
             return Some(self.cast.waive(version, exposed));
         }
         let usable: Vec<Name> = (ledger.standings(Some(study), now).into_iter())

@@ -39,10 +39,7 @@ pub fn few_valued_tensors(extents: &[Extent], trained: Trained) -> Vec<usize> {
             noisy.map(|((&value, &old), random)| noises[tensor].add(value, old, random)).collect();
         let few = if values.len() == SAMPLE { FEW } else { values.len() / VALUES_PER_MAGNITUDE };
         let is_judged = extents[tensor].is_real() && few > 0;
-        let has_few_beside_its_decay =
-            || without_decay(&noisy, old).is_some_and(|rest| new_magnitudes(&rest, &[0.0; SAMPLE]) <= few);
-        is_judged
-            && (magnitudes(&noisy).min(new_magnitudes(&noisy, old)) <= few || has_few_beside_its_decay())
+        is_judged && magnitudes(&noisy).min(new_magnitudes(&noisy, old)) <= few
     };
     (0..extents.len()).filter(is_few_valued).collect()
 }
@@ -78,20 +75,4 @@ fn new_magnitudes(update: &[f64], old: &[f64]) -> usize {
     let width = sizes[sizes.len() / 2] / f64::from(1 << BITS);
     let new = old.iter().zip(update).map(|(old, value)| ((old + value).abs() / width).round().to_bits());
     BTreeSet::from_iter(new).len()
-}
-
-/// The update without its weight decay, which is a multiple of the public weights and so hides nothing.
-///
-/// Any two elements with the same step give the decay as their slope, so it is the slope on which most pairs agree. The result
-/// is `None` if nearly all steps then have one sign, as when all weights decay towards one value.
-fn without_decay(update: &[f64], old: &[f64]) -> Option<Vec<f64>> {
-    let slopes = update.windows(2).zip(old.windows(2)).map(|(it, old)| (it[1] - it[0]) / (old[1] - old[0]));
-    let mut slopes = Vec::from_iter(slopes.filter(|slope| slope.is_finite()));
-    slopes.sort_by(f64::total_cmp);
-    let eighth = update.len() / 8;
-    let closest =
-        slopes.windows(eighth + 1).min_by(|a, b| (a[eighth] - a[0]).total_cmp(&(b[eighth] - b[0])))?;
-    let rest = Vec::from_iter(update.iter().zip(old).map(|(value, old)| value - closest[eighth / 2] * old));
-    let rising = rest.iter().filter(|&&step| step > 0.0).count();
-    (rising.min(rest.len() - rising) >= eighth).then_some(rest)
 }

@@ -37,6 +37,8 @@ pub(super) struct Weights {
     fell_at: Since9<usize>,
     /// How many versions the study had when a fall was last taken back.
     fall_undone_at: Since9<Option<usize>>,
+    /// The last fall that was taken back had been made for a cohort, before its sites had delivered.
+    doubts_cohorts: Since9<bool>,
 }
 
 impl Weights {
@@ -109,7 +111,7 @@ impl OpenedSums {
 
     /// Whether a lopsided cohort lowers the cap. Once that has been in vain, only the sites that deliver do.
     pub fn lowers_cap_for_cohorts(&self) -> bool {
-        self.weights.fall_undone_at.is_none()
+        !*self.weights.doubts_cohorts
     }
 
     /// Goes back to the cap of the last version, if the sites that have delivered do not need another, and the change would
@@ -129,6 +131,9 @@ impl OpenedSums {
         (self.weights.cap, *self.weights.fell_at) = (then, versions);
         if has_fallen {
             *self.weights.fall_undone_at = Some(versions);
+            // A fall during such doubt was for a site that did deliver. Its next cohort must be believed, or it would
+            // never be counted.
+            *self.weights.doubts_cohorts = !*self.weights.doubts_cohorts;
         }
         true
     }

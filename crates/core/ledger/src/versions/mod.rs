@@ -96,7 +96,7 @@ impl Versions {
     }
 
     /// The versions that copy an earlier one.
-    pub(crate) fn returns(&self) -> &[Return] {
+    pub fn returns(&self) -> &[Return] {
         self.lineage.returns()
     }
 

@@ -78,6 +78,18 @@ fn the_cap_neither_rises_nor_falls_for_sites_that_join_a_cohort_and_then_fail() 
 }
 
 #[test]
+fn a_heavy_site_that_has_failed_once_is_counted_again_although_retries_invite_others() {
+    let (mut rig, weights) = (long_study(7, 5, |_| {}), [2, 1, 1, 1, 1, 1, 100]);
+    assert!(saves(&mut rig, &weights[..6], 0..6));
+    assert!(!saves(&mut rig, &weights, 0..6));
+    let mut is_counted_at_its_next_turn = || {
+        assert!((0..2).any(|_| saves(&mut rig, &weights[..6], 0..6)));
+        saves(&mut rig, &weights, 0..7)
+    };
+    assert!(is_counted_at_its_next_turn() || is_counted_at_its_next_turn());
+}
+
+#[test]
 #[should_panic(expected = "known issue: cap-shows-a-site")]
 fn a_heavy_site_that_delivers_only_every_other_time_does_not_change_the_others_weights() {
     let (mut rig, weights) = (long_study(7, 5, |_| {}), [2, 1, 1, 1, 1, 1, 100]);

@@ -40,6 +40,21 @@ fn the_same_sites_retry_under_other_settings_only_if_none_may_be_clipped() {
     }
 }
 
+#[test]
+#[should_panic(expected = "known issue: restore-warns-too-late")]
+fn the_root_learns_before_going_back_that_a_later_step_will_need_a_waiver_with_names() {
+    let (mut rig, weights) = (at_version_1(5, 5, ClipNorm::Outliers), &WEIGHTS[..5]);
+    rig.updates = [(1, 0.5)].into_iter().collect();
+    assert!(saves(&mut rig, weights, 0..5));
+    let named = rig.ledger.study().unwrap().exposed_by_going_back(0, rig.ledger.roster(), rig.now);
+    restore(&mut rig, 0);
+    rig.steer(Steering::AllowRetry(rig.waiver(&[])));
+    rig.updates.clear();
+    assert!(saves(&mut rig, weights, 0..5));
+    let goes_on = saves(&mut rig, weights, 0..5);
+    assert!(goes_on || !named.is_empty(), "known issue: restore-warns-too-late: the second step waits");
+}
+
 /// Its `task.step` is another, and the trainers' code may be too.
 #[test]
 fn a_step_that_may_have_clipped_a_site_is_not_repeated_under_the_waiver_for_the_same_sites() {

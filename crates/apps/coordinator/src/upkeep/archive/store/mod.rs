@@ -246,11 +246,25 @@ fn folder(location: &str) -> object_store::Result<(Arc<dyn ObjectStore>, Path)> 
     let (folder, prefix) = match (LocalFileSystem::new_with_prefix(location), std::path::absolute(location)) {
         (Err(_), Ok(absolute)) if !location.contains("://") => {
             warn!("the archive's folder {location} is not there; mount it, or check the option");
-            (LocalFileSystem::new(), Path::from_absolute_path(absolute)?)
+            (LocalFileSystem::new(), Path::from_absolute_path(without_parents(&absolute))?)
         }
         (opened, _) => (opened?, Path::default()),
     };
     Ok((Arc::new(folder.with_fsync(true)), prefix))
+}
+
+/// Resolves each `..`, which a store's path may not have, as far as the folders are there.
+fn without_parents(path: &std::path::Path) -> std::path::PathBuf {
+    let mut resolved = std::path::PathBuf::new();
+    for part in path.components() {
+        if part == std::path::Component::ParentDir {
+            resolved = resolved.canonicalize().unwrap_or(resolved);
+            resolved.pop();
+        } else {
+            resolved.push(part);
+        }
+    }
+    resolved
 }
 
 fn bucket(s3: AmazonS3Builder, retry_timeout: Duration) -> object_store::Result<Arc<dyn ObjectStore>> {
