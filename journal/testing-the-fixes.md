@@ -25,3 +25,15 @@ A few bugs were found twice. About half of the finds from Q on were caused by a 
 | Y | 12 | 120 | 73 |
 
 Y broke B8, B15, D10, D15, D31, D38, N5, N16, N17, N41, N58 and N88, all through its five finds. *Held* means only that these runs, with 4 to 20 sites, did not break the promise. [The known issues](../README.md#known-issues) break more. None of about 1,400 versions that were saved under faults was lost or wrong.
+
+## What the fixes cost in time
+
+We ran `wardround sim scenarios/NAME.toml` with release builds of 0.4.0 and of `79bb4641` in turn, on 32 EPYC cores without IFMA. Every run kept every promise. The third run of `consortium` with the fixes was left out for lack of time.
+
+| Scenario | Figure | 0.4.0 | With the fixes |
+|---|---|---|---|
+| `small_rounds` | The median version, ms | 91, 104, 97 | 107, 109, 118 |
+| `far_rounds` | The median version, ms | 477, 487, 488 | 491, 491, 494 |
+| `consortium` | Five versions, s | 185, 187, 184 | 190, 187 |
+
+Small rounds are an eighth slower. We did not measure which fix causes that. [The gate's entry](one-gate.md) has the cost in waits for the root.
