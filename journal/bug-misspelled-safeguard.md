@@ -1,11 +1,13 @@
-# A misspelled safeguard below `[settings]` is signed as a trainer's setting
+# A misspelled safeguard below `[settings]` was signed as a trainer's setting
 
-**This bug is open.** It is left over from [the fix of misplaced keys](bug-slip-hides-a-misplaced-key.md) (Q6).
+**Who found it.** An independent test of the fixes (Q6). It was left over from [the fix of misplaced keys](bug-slip-hides-a-misplaced-key.md).
 
-**How it shows.** A study file ends with `[settings]`, and its author adds `privcy = { epsilon = 3.0, delta = 1e-6 }` or `raeders = ["stroke-team"]` below. The study is signed without noise, or is open to every reader.
+**How it showed.** A study file ends with `[settings]`, and its author adds `privcy = { epsilon = 3.0, delta = 1e-6 }` or `raeders = ["stroke-team"]` below. The study is signed without noise, or is open to every reader.
 
-**The cause.** TOML puts such a key into `[settings]`, where trainers may use any name. Only a correctly spelled key is recognized as misplaced.
+**The cause.** TOML puts such a key into `[settings]`, where trainers may use any name. Only a correctly spelled key was recognized as misplaced.
 
-**What is left to try.** Signing could also refuse a name that is one slip away from a safeguard's. That has not been tried, and it would refuse some honest settings.
+**The fix.** Signing also refuses a name that is one slip away from a safeguard's, if its value has that safeguard's form. A slip is a wrong, missing, added or swapped letter, and case and hyphens do not count. Six ordinary words, such as `headers` and `sizes`, stay free.
 
-**The test** is `test_a_misspelled_safeguard_below_the_settings_is_not_signed` in [`test_open_commands.py`](../python/tests/test_open_commands.py), which is expected to fail. It first checks that the right spelling is refused.
+**The tests.** `a_safeguard_below_settings_is_refused_with_any_one_slip_in_its_name` and the test after it, in `cargo test --workspace --test study_file`. They replace the expected failure, which showed the bug on `study sign`.
+
+**The cost.** A trainer's own list of names called `reader` or `site` needs another name in a new study. A name with two slips is still taken for a setting.

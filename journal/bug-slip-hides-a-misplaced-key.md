@@ -10,4 +10,4 @@
 
 **The tests.** `a_key_of_the_study_below_settings_is_refused_unless_the_study_is_signed_already` and the test after it, in `cargo test --workspace --test study_file`.
 
-**The cost.** A trainer's own `[settings.privacy]` needs another name in a new study without noise. A misspelled key is still taken for a setting, and so is any key but `readers`, `sites` and `privacy` in a table inside `[settings]`.
+**The cost.** A trainer's own `[settings.privacy]` needs another name in a new study without noise. Any key but `readers`, `sites` and `privacy` is still taken for a setting in a table inside `[settings]`. [Misspelled keys](bug-misspelled-safeguard.md) needed a further fix.

@@ -461,6 +461,41 @@ fn a_key_of_the_study_below_settings_is_refused_unless_the_study_is_signed_alrea
 }
 
 #[test]
+fn a_safeguard_below_settings_is_refused_with_any_one_slip_in_its_name() {
+    for (key, value) in [
+        ("privacy", "{ epsilon = 3 }"),
+        ("readers", "['stroke-team']"),
+        ("sites", "['a', 'b']"),
+        ("local", "['*bn*']"),
+        ("least_cell", "11"),
+        ("colluders", "3"),
+    ] {
+        let mut slips = vec![key.to_uppercase().replace('_', "-")];
+        for place in 0..key.len() {
+            let (before, letter, after) = (&key[..place], &key[place..=place], &key[place + 1..]);
+            slips.extend(["", "q", &letter.repeat(2)].map(|typed| format!("{before}{typed}{after}")));
+            slips.extend(
+                after.split_at_checked(1).map(|(next, rest)| format!("{before}{next}{letter}{rest}")),
+            );
+        }
+        for typed in slips.into_iter().filter(|typed| typed != key) {
+            let refused = define(&format!("{SMALLEST}[settings]\n{typed} = {value}"), 0.0);
+            assert!(
+                matches!(refused, Err(StudyFileError::MisspelledKey { meant, .. }) if meant == key),
+                "{typed}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_trainers_setting_may_be_one_letter_away_from_a_safeguard() {
+    let settings = "headers = ['age']\nreader = 'csv'\nsizes = [64, 32]\nsides = ['left']\nsite = 'lung'\n\
+                    locale = 'de'\nfocal = true\nprivate = true\nblue = 0.3\ndata = { reader = 'csv', sizes = ['s'] }";
+    define(&format!("{SMALLEST}[settings]\n{settings}"), 0.0).unwrap();
+}
+
+#[test]
 fn a_trainers_setting_may_have_the_name_of_a_key_that_it_cannot_be_meant_as() {
     let settings = "model = 'resnet'\nname = 'x'\noptimizer = 'adam'\nprecision = 16\nsites = 4\nrounds = 100\n\
                     metrics = ['f1']\ntarget = 'death'\ntrain = 'a.csv'\nsgd = { clip_norm = 1.0 }";

@@ -13,20 +13,52 @@ const HARMLESS: [&str; 7] = ["name", "model", "settings", "optimizer", "target",
 const LISTS: [&str; 6] = ["readers", "sites", "trainable", "frozen", "local", "blur"];
 /// Without these a study is open to all, or has no noise. They are refused in the tables inside `[settings]` too.
 const OPEN_BY_DEFAULT: [&str; 3] = ["readers", "sites", "privacy"];
+/// The optional keys that protect hospitals. These are recognized even if they are misspelled.
+const SAFEGUARDS: [&str; 13] = [
+    "readers",
+    "sites",
+    "privacy",
+    "disclosure",
+    "least_cell",
+    "exact_metrics",
+    "trainable",
+    "frozen",
+    "local",
+    "blur",
+    "colluders",
+    "clip_norm",
+    "least_weight_cap",
+];
+/// Words that trainers use, which happen to be one letter away from a safeguard.
+const OTHER_WORDS: [&str; 6] = ["headers", "leaders", "sizes", "sides", "suites", "locale"];
 const REQUIRED_KEYS: &str =
     "name = 'a'\nrounds = 1\ninvite = 1\nquorum = 1\nexpected_training_s = 1\nmax_abs_update = 1";
 
 impl StudyFile {
     pub(super) fn check_no_key_is_misplaced(&self) -> Result<(), StudyFileError> {
         let own = self.settings.iter().filter(|(key, _)| !HARMLESS.contains(&key.as_str()));
-        let inner = self
-            .settings
-            .values()
-            .flat_map(entries_in)
-            .filter(|(key, _)| OPEN_BY_DEFAULT.contains(&key.as_str()));
-        match own.chain(inner).find(|(key, value)| self.is_meant_for_the_study(key, value)) {
-            Some((key, _)) => Err(StudyFileError::MisplacedKey(key.clone())),
-            None => Ok(()),
+        let inner = self.settings.values().flat_map(entries_in).filter(|(key, _)| {
+            safeguard_like(key).is_some_and(|safeguard| OPEN_BY_DEFAULT.contains(&safeguard))
+        });
+        for (key, value) in own.chain(inner) {
+            if self.is_meant_for_the_study(key, value) {
+                return Err(StudyFileError::MisplacedKey(key.clone()));
+            }
+            if let Some(meant) = safeguard_like(key).filter(|meant| self.suits_safeguard(meant, value)) {
+                return Err(StudyFileError::MisspelledKey { typed: key.clone(), meant });
+            }
+        }
+        Ok(())
+    }
+
+    /// Under a misspelled name, the value must have the safeguard's own form. So `reader = "csv"` stays a setting.
+    fn suits_safeguard(&self, safeguard: &str, value: &Value) -> bool {
+        match value {
+            Value::Table(_) => self.is_meant_for_the_study(safeguard, value),
+            Value::Array(names) if names.iter().all(Value::is_str) => {
+                self.is_meant_for_the_study(safeguard, value)
+            }
+            _ => self.would_be_changed_by(safeguard, value.clone()),
         }
     }
 
@@ -53,6 +85,15 @@ impl StudyFile {
         at_top.is_some_and(|file| json!(file)[key] != now[key])
             || in_disclosure.is_some_and(|file| json!(file.disclosure)[key] != now["disclosure"][key])
     }
+}
+
+/// The safeguard whose name this is, apart from case, hyphens, and one wrong, missing, added or swapped letter.
+fn safeguard_like(key: &str) -> Option<&'static str> {
+    let typed = key.to_lowercase().replace('-', "_");
+    if OTHER_WORDS.contains(&typed.as_str()) {
+        return None;
+    }
+    SAFEGUARDS.into_iter().find(|safeguard| strsim::osa_distance(safeguard, &typed) <= 1)
 }
 
 /// The value that may have been meant, if a list lacks its brackets, or a value has needless quotes or a decimal point.
