@@ -6,7 +6,7 @@
 
 **The cause.** An unprivileged user namespace can map only the agent's user, so root's files seem to be nobody's.
 
-**The fix.** If the trainer's command is `ssh`, the agent prefers Landlock, which hides the same folders and changes no owner. On a kernel without Landlock, or inside a script, `ssh` still needs `-F /dev/null`, as the guide says.
+**The fix.** If the trainer's command is `ssh`, the agent prefers Landlock, which hides the same folders and changes no owner. [A later fix](bug-ssh-inside-a-script.md) covers a kernel without Landlock, and `ssh` inside a script.
 
 **The tests.** `test_ssh_as_a_launcher_is_confined_without_namespaces`, in `make pytest/confinement`. No real connection was tried.
 

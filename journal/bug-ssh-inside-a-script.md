@@ -1,11 +1,14 @@
-# `ssh` inside a confined launcher's script refuses the system's included configuration files
+# `ssh` inside a confined launcher's script refused the system's included configuration files
 
-**This bug is open.** It is left over from [the fix for `ssh` as the trainer's command](bug-ssh-as-a-launcher.md) (X11).
+**Who found it.** It was left over from [the fix for `ssh` as the trainer's command](bug-ssh-as-a-launcher.md) (X11).
 
-**How it shows.** If the trainer's command is a script that calls `ssh`, that call ends with "Bad owner or permissions" for any of root's files that the configuration includes. `ssh -F /dev/null` avoids it.
+**How it showed.** If the trainer's command was a script that called `ssh`, that call ended with "Bad owner or permissions" for any of root's files that the system's configuration includes.
 
-**The cause.** The agent prefers Landlock only if the command itself is `ssh`. A script runs in a user namespace, where other users' files seem to be nobody's.
+**The cause.** A script runs in a user namespace, where other users' files seem to be nobody's.
 
-**What is left to try.** Preferring Landlock for every trainer would keep the owners, but would give all trainers Landlock's limits. That has not been tried.
+**The fix.** Before it enters the namespace, the confinement [follows the `Include` lines](../crates/io/trainer/src/confinement/ssh_config.rs) of `/etc/ssh/ssh_config`. It covers each file that `ssh` would have accepted with a copy that belongs to the trainer's user. Only the trainer sees the copies.
+It does not follow `~/.ssh/config`, because a trainer can write that file, and could have it name a hidden one. We did not prefer Landlock for every trainer, which would give them all its limits.
 
-**The test** is `test_a_launcher_that_is_a_script_sees_who_owns_a_file` in [`test_open_commands.py`](../python/tests/test_open_commands.py), which is expected to fail. It checks the owner that the script sees, and runs no real `ssh`. It passes if the script is named `ssh`.
+**The test** is `test_ssh_inside_a_launchers_script_reads_the_files_that_the_systems_configuration_includes` in [`test_confinement.py`](../python/tests/test_confinement.py). It runs the real `ssh` as an ordinary user, and makes no connection.
+
+**The cost** is one mount for each such file.

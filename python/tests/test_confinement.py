@@ -4,6 +4,7 @@ import ctypes
 import json
 import os
 import re
+import shutil
 import socket
 import subprocess
 import sys
@@ -132,3 +133,32 @@ def test_ssh_as_a_launcher_is_confined_without_namespaces(alliance):
     alliance.attempt("doctor --kit a --timeout 1s -- ./ssh")
     assert (seen / "namespace").read_text().strip() == os.readlink("/proc/self/ns/mnt")
     assert not (seen / "key").read_text()
+
+
+@pytest.mark.skipif(
+    os.geteuid() != 0 or not HAS_NAMESPACES or not shutil.which("ssh"),
+    reason="it needs root, namespaces and ssh",
+)
+def test_ssh_inside_a_launchers_script_reads_the_files_that_the_systems_configuration_includes(alliance):
+    """The agent's user is not root. `ssh -G` only prints its configuration, which the test supplies."""
+    alliance.admit("a")
+    for name, text in {
+        "etc/ssh_config": "Include /etc/ssh/ssh_config.d/*.conf",
+        "etc/ssh_config.d/site.conf": "Include policy",
+        "etc/policy": "Port 2222",
+        "home/launch.sh": "ssh -G ward > seen 2>&1; ls a > kit",
+    }.items():
+        (path := alliance.folder / name).parent.mkdir(exist_ok=True)
+        path.write_text(text + "\n")
+    home = alliance.folder / "home"
+    (alliance.folder / "a").rename(home / "a")
+    as_a_user = (
+        'touch home/wardround; chown -R 1:1 home; chmod -R go=rX etc; mount --bind "$0" home/wardround; '
+        "mount --bind etc /etc/ssh; mount --rbind home /mnt; cd /mnt; "
+        'exec setpriv --reuid=1 --regid=1 --clear-groups ./wardround "$@"'
+    )
+    alliance.attempt(
+        "doctor --kit a --timeout 1s -- sh launch.sh", under=["unshare", "-m", "sh", "-ec", as_a_user]
+    )
+    assert "port 2222" in (home / "seen").read_text()
+    assert not (home / "kit").read_text(), "the trainer was in no namespace"

@@ -7,6 +7,7 @@
 mod files;
 mod namespace;
 mod processes;
+mod ssh_config;
 mod system_calls;
 mod terminal;
 

@@ -8,11 +8,19 @@ use rustix::mount::{MountFlags, MountPropagationFlags, mount, mount_bind_recursi
 use rustix::process::{getegid, geteuid};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 
+use super::ssh_config::Included;
+
 pub fn cover(hidden: &[&Path]) -> io::Result<()> {
+    let ssh_config = (!geteuid().is_root()).then(Included::find);
     enter_namespace()?;
     // Disks that the hospital mounts later still appear here, and the covers appear nowhere else.
     mount_change("/", MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC)?;
-    pin_parents(hidden)?;
+    // What is put into the first hidden folder lies below its cover in the end.
+    if let Some(&scratch) = hidden.first() {
+        mount_empty(scratch, MountFlags::empty())?;
+        pin_parents(hidden, scratch)?;
+        ssh_config.into_iter().for_each(|included| included.cover_with_copies(scratch));
+    }
     hidden.iter().try_for_each(|folder| mount_empty(folder, MountFlags::RDONLY))
 }
 
@@ -34,10 +42,8 @@ fn enter_namespace() -> io::Result<()> {
 ///
 /// Linux does not rename a folder on which something is mounted. A mount on the folder itself would also stop files
 /// from being renamed into and out of it. So each folder gets a second path, below a cover, and the mount goes there.
-fn pin_parents(hidden: &[&Path]) -> io::Result<()> {
-    let Some(&scratch) = hidden.first() else { return Ok(()) };
+fn pin_parents(hidden: &[&Path], scratch: &Path) -> io::Result<()> {
     let parents: BTreeSet<_> = hidden.iter().flat_map(|folder| folder.ancestors().skip(1)).collect();
-    mount_empty(scratch, MountFlags::empty())?;
     // Otherwise each second path would hold a copy of all the earlier ones.
     mount_change(scratch, MountPropagationFlags::UNBINDABLE)?;
     for (number, parent) in parents.into_iter().filter(|parent| *parent != Path::new("/")).enumerate() {
