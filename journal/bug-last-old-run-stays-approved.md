@@ -1,11 +1,13 @@
-# The only run left of a series from release 0.4.0 stays approved when a shorter series replaces it
+# The only run left of a series from release 0.4.0 stayed approved when a shorter series replaced it
 
-**This bug is open.** It is the cost of [leaving a single old approval alone](bug-series-ends-another-approval.md) (Q8).
+**Who found it.** It was the known cost of [leaving a single old approval alone](bug-series-ends-another-approval.md) (Q8).
 
-**How it shows.** A hospital has withdrawn from `sepsis-1` and `sepsis-2` of an old series of three. It approves a new series `sepsis` with two runs. `sepsis-3` stays approved until it is withdrawn by its own name.
+**How it showed.** A hospital had withdrawn from `sepsis-1` and `sepsis-2` of an old series of three. It approved a new series `sepsis` with two runs. An agent would still train for `sepsis-3`.
 
-**The cause.** An approval of release 0.4.0 does not say whether it is a run's, so a single one is taken for a study of its own.
+**The cause.** An approval of release 0.4.0 holds only a digest, so `approve` cannot tell whether it is a run's.
 
-**What is left to try.** `approve` could refuse until the hospital has said which it is. That has not been tried. Guessing the other way would widen [the opposite bug](bug-old-studies-look-like-runs.md).
+**The fix.** `approve` no longer has to know. It marks such an approval as one for a study in no series. The agent sees the charter with its invitation, and if that is a run after all, it removes the approval and stops before it joins the round. We had planned to have `approve` refuse until the hospital said which it was, but that would have stopped scripts that follow the old manual.
 
-**The test** is `test_approving_a_shorter_series_ends_the_only_run_that_is_left_of_an_old_one` in [`test_open_commands.py`](../python/tests/test_open_commands.py), which is expected to fail. It passes with approvals that this release has stored.
+**The test** is `test_such_an_approval_ends_only_if_its_charter_turns_out_to_be_a_run_of_the_old_series` in [`test_consent.py`](../python/tests/test_consent.py).
+
+**The cost.** The kit lists the old run until an agent is invited to it.

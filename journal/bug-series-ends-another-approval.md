@@ -10,4 +10,4 @@
 
 **The test.** `test_approving_a_series_ends_no_old_approval_of_a_study_whose_name_ends_in_a_number` in [`test_consent.py`](../python/tests/test_consent.py).
 
-**The cost.** If a hospital has withdrawn from all runs of an old series but the last, and then approves a shorter series of that name, that last run stays approved until it is withdrawn by its own name. Two old studies such as `covid-19` and `covid-20` still look like runs, and `approve` prints that it has ended them.
+**The cost** was two smaller bugs, which have since been fixed: [a last old run stayed approved](bug-last-old-run-stays-approved.md), and [two old studies still looked like runs](bug-old-studies-look-like-runs.md).

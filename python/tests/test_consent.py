@@ -82,7 +82,9 @@ def test_a_series_that_is_signed_again_leaves_no_run_of_the_old_one_approved(all
     assert approved(alliance) == ["sweep-1", "sweep-2"]
 
 
-@pytest.mark.parametrize("others", [["sepsis-2025", "sepsis-2026"], ["sepsis-19"], ["sepsis-3"]])
+@pytest.mark.parametrize(
+    "others", [["sepsis-2025", "sepsis-2026"], ["sepsis-19"], ["sepsis-3"], ["sepsis-19", "sepsis-20"]]
+)
 def test_approving_a_series_ends_no_old_approval_of_a_study_whose_name_ends_in_a_number(alliance, others):
     alliance.admit("a")
     for other in others:
@@ -91,6 +93,26 @@ def test_approving_a_series_ends_no_old_approval_of_a_study_whose_name_ends_in_a
         approve(alliance, "sepsis", runs=2)
     assert alliance.run("approve --withdraw sepsis --kit a")["withdrawn"] == ["sepsis-1", "sepsis-2"]
     assert approved(alliance) == others
+
+
+@pytest.mark.parametrize("is_a_run", [True, False])
+def test_such_an_approval_ends_only_if_its_charter_turns_out_to_be_a_run_of_the_old_series(mishaps, is_a_run):
+    mishaps.start_nodes()
+    mishaps.enrol_sites(SITES)
+    if is_a_run:
+        approve(mishaps, "sepsis", as_release_0_4=True, runs=3)
+        for run in (1, 2):
+            mishaps.run(f"approve --withdraw sepsis-{run} --kit a")
+    else:
+        approve(mishaps, "sepsis-3", as_release_0_4=True)
+    old, option = ("sepsis-of-3", "--run 3") if is_a_run else ("sepsis-3-of-0", "")
+    mishaps.operate(f"study start {old}.toml --charter {old}.json {option}")
+    approve(mishaps, "sepsis", runs=2)
+    (mishaps.folder / f"{old}.json").rename(mishaps.folder / "charter.json")
+    mishaps.start_agents("b", "c", options="--study sepsis-3")
+    agent = mishaps.start("a", command(AGENT.format("sepsis-3")), SITE="a")
+    wait_for(lambda: agent.poll() is not None or mishaps.given("a"), "the invitation")
+    assert bool(mishaps.given("a")) == ("sepsis-3" in approved(mishaps)) == (not is_a_run)
 
 
 def test_nor_does_it_beside_an_old_study_with_the_name_of_the_series(alliance):

@@ -83,10 +83,13 @@ impl Approvals {
     /// Approves these runs, and withdraws from any other run of a series with this name. It returns those.
     pub fn add_series(&self, series: &Name, runs: &[(Name, Digest)]) -> Result<Vec<Name>, KitError> {
         let mut others = self.runs_of(series)?;
-        // By itself, an old approval such as `covid-19` is no sign that a series of this name was ever approved.
-        if matches!(&others[..], [only] if self.series_of(only) == Some(InSeries::Unrecorded)) {
-            others.clear();
-        }
+        // Old approvals such as `covid-19` are taken for runs only if they count up from 1. Whether the others are
+        // runs shows when their charters arrive: see `Approval::end_unless_for_a_run`.
+        let is_in_sequence =
+            |(run, number): &(&Name, u32)| as_run(run).is_some_and(|(_, own)| own == *number);
+        let after_a_gap = others.split_off(others.iter().zip(1..).take_while(is_in_sequence).count());
+        others
+            .extend(after_a_gap.into_iter().filter(|run| self.series_of(run) != Some(InSeries::Unrecorded)));
         // Beside the new runs, the old approvals that are no runs would come to look like some.
         let is_no_run =
             |it: &Name| as_run(it).is_some_and(|(stem, _)| stem == series.as_str()) && !others.contains(it);
@@ -196,6 +199,19 @@ impl Approval {
     /// The folder of the kit that holds this approval.
     pub fn kit(&self) -> &Path {
         &self.source.kit
+    }
+
+    /// Call it on learning that the charter is a run of a series. It returns whether that has ended the approval.
+    ///
+    /// An approval of an earlier release outlasts a new series of its name only if it is for a study of its own.
+    pub fn end_unless_for_a_run(&self) -> bool {
+        let now = self.source.get(&self.study).ok().flatten();
+        let has_ended = now.is_some_and(|now| now.charter == self.charter && now.series == InSeries::No);
+        if has_ended {
+            // If the kit is read-only, each later agent finds the same.
+            _ = self.source.folder().remove(&file_name(&self.study));
+        }
+        has_ended
     }
 
     /// Whether the kit still holds this approval. The hospital may have withdrawn or replaced it since it was read.

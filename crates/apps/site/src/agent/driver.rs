@@ -276,11 +276,19 @@ impl<T: Trainer, L: Link> Driver<T, L> {
 
     /// Reads the kit again at each invitation, so that a hospital can withdraw its approval while the agent runs.
     async fn check_approval(&mut self, site_events: &SiteEvents) -> Result<(), Stopped> {
-        if !site_events.events.iter().any(|event| matches!(event, SiteEvent::Invited(_))) {
+        let charters = Vec::from_iter(site_events.events.iter().filter_map(|event| match event {
+            SiteEvent::Invited(invitation) => Some(&invitation.charter.body),
+            _ => None,
+        }));
+        if charters.is_empty() {
             return Ok(());
         }
         let approval = self.approval.clone();
-        let stands = blocking(move || approval.still_stands()).await.map_err(Stopped::ApprovalUnreadable)?;
+        let is_a_run = charters.iter().any(|it| it.series.is_some() && it.digest() == approval.charter);
+        let stands = move || {
+            if is_a_run && approval.end_unless_for_a_run() { Ok(false) } else { approval.still_stands() }
+        };
+        let stands = blocking(stands).await.map_err(Stopped::ApprovalUnreadable)?;
         if stands { Ok(()) } else { Err(Stopped::ApprovalWithdrawn(self.approval.study.clone())) }
     }
 
