@@ -32,6 +32,8 @@ pub(crate) enum Label {
     LockingKey,
     SidePads,
     SharePad,
+    CommitteeSeed,
+    StoredSecrets,
 }
 
 impl Label {
@@ -84,6 +86,8 @@ impl Label {
             Self::LockingKey => "wardround secagg v1 locking key",
             Self::SidePads => "wardround secagg v1 side pads",
             Self::SharePad => "wardround secagg v1 share pad",
+            Self::CommitteeSeed => "wardround secagg v1 committee seed",
+            Self::StoredSecrets => "wardround secagg v1 stored secrets",
         }
     }
 }

@@ -23,6 +23,9 @@ pub struct Secrets {
     share_seed: [u8; 32],
 }
 
+/// Four steps make a strong pseudorandom permutation (Luby and Rackoff, 1988).
+const FEISTEL_STEPS: u8 = 4;
+
 impl Secrets {
     /// The seed must be uniformly random and serve one round only.
     pub fn from_seed(seed: [u8; 32]) -> Self {
@@ -32,6 +35,23 @@ impl Secrets {
     /// Takes over the share key of `earlier`, which must serve for nothing else.
     pub fn adopt_share_key(&mut self, earlier: Self) {
         self.share_seed = earlier.share_seed;
+    }
+
+    /// Makes all secrets but the share key depend on the committee with this digest. Call it once, before dealing.
+    ///
+    /// A site that is resumed from a snapshot may deal to a second committee, and then gives it unrelated secrets.
+    pub fn bind_to_committee(&mut self, committee: &[u8; 32]) {
+        self.seed = Label::CommitteeSeed.bytes(&[&self.seed, committee]);
+    }
+
+    /// Encrypts both seeds for storage. They are the halves of a Feistel network, which needs no nonce and no more room.
+    pub fn encrypt(&mut self, key: &[u8; 32]) {
+        (0..FEISTEL_STEPS).for_each(|step| self.feistel_step(key, step));
+    }
+
+    /// Undoes [`Self::encrypt`].
+    pub fn decrypt(&mut self, key: &[u8; 32]) {
+        (0..FEISTEL_STEPS).rev().for_each(|step| self.feistel_step(key, step));
     }
 
     /// The public key for pairwise masks.
@@ -147,6 +167,13 @@ impl Secrets {
     /// The secret with which the site rounds its update in this round, in a study with differential privacy.
     pub fn rounding_key(&self) -> Zeroizing<[u8; 32]> {
         Zeroizing::new(Label::RoundingKey.bytes(&[&self.seed]))
+    }
+
+    fn feistel_step(&mut self, key: &[u8; 32], step: u8) {
+        let Self { seed, share_seed } = self;
+        let (changed, other) = if step.is_multiple_of(2) { (seed, share_seed) } else { (share_seed, seed) };
+        let pad = Zeroizing::new(Label::StoredSecrets.bytes::<32>(&[key, &[step], other]));
+        changed.iter_mut().zip(pad.iter()).for_each(|(byte, pad)| *byte ^= pad);
     }
 
     fn mask_secret(&self) -> Zeroizing<Scalar> {

@@ -57,7 +57,10 @@ impl Env {
                 base: &self.cast.first_model,
                 update: own.trained.get(&(0, honest.round))?,
                 key: self.cast.site_kit(site).key.clone(),
-                secrets: memory_on(&own.state(0).ok()?)?.secrets_for_inquest(honest.round)?.clone(),
+                secrets: memory_on(&own.state(0).ok()?)?
+                    .decrypted(&self.cast.site_kit(site).key)
+                    .secrets_for_inquest(honest.round)?
+                    .clone(),
             };
             let cheat = Forgery::new(lie, makings, &mut StdRng::from_rng(&mut self.rng));
             self.sites[site].notebook.forgeries.insert(honest.round, cheat);

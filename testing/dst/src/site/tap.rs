@@ -250,6 +250,7 @@ impl Tap {
         env: &mut Env,
     ) -> Option<()> {
         let (name, memory) = (self.name(env), memory_on(&env.sites[self.site].state(self.study).ok()?)?);
+        let memory = memory.decrypted(&env.cast.site_kit(self.site).key);
         let round = env.history.round(release.round);
         let (secrets, holder_index) = (memory.secrets()?, round.committee.as_ref()?.holder_index_of(&name)?);
         let members = &round.holding.as_ref()?.cohort.members;

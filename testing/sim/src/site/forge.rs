@@ -44,7 +44,8 @@ impl<'a> Forge<'a> {
         let placement = state.newest.placement.clone().filter(|it| it.context.round == upload.round)?;
         let format = actor.format(&state, &placement.context)?;
         drop(state);
-        let memory = wardround_site::stored_memory(&actor.host.folder.site_state(&actor.name))?;
+        let memory =
+            wardround_site::stored_memory(&actor.host.folder.site_state(&actor.name))?.decrypted(&kit.key);
         let neighbours =
             placement.neighbours.iter().map(|it| (it.ring_index, it.member.dealing.body.mask_key));
         let (secrets, own) = (memory.secrets_for_inquest(upload.round)?, &placement.own);

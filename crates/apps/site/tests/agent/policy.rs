@@ -22,7 +22,8 @@ pub fn question(rig: &Rig, formed: &Formed) -> SiteQuestion {
         Confirmation { study: formed.context.study, round: ROUND, context, seal: seal.digest() };
     let sign =
         |holder: usize| (holder_index_of(holder), play.kits[holder].key.sign(confirmation.clone()).signature);
-    let (format, memory) = (play.format(formed), stored_memory(&rig.path("")).unwrap());
+    let (format, memory) =
+        (play.format(formed), stored_memory(&rig.path("")).unwrap().decrypted(&play.kits[0].key));
     let secrets = memory.secrets_for_inquest(ROUND).unwrap();
     let own_masks = secrets.masks(context.as_bytes(), play.ring_index_of(formed, 0), &[]).unwrap();
     let row = wardround_proofs::Question::new(format.layout(), *context.as_bytes(), 0).unwrap();

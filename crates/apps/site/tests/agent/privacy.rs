@@ -270,6 +270,28 @@ async fn upload(rig: &mut Rig) -> Formed {
     formed
 }
 
+/// The thief also has the placement, as every node does.
+#[tokio::test(start_paused = true)]
+async fn a_copy_of_the_state_folder_does_not_unmask_the_upload_without_the_kit() {
+    let mut rig = approved();
+    rig.boot();
+    let formed = rig.form_cohort().await;
+    rig.open_uploads(&formed);
+    rig.until(|state| state.receipt.is_some()).await;
+    assert!(holds_update(&rig, &formed), "the kit's key does unmask it");
+
+    let stolen = stored_memory(&rig.path("")).unwrap();
+    let rows = rig.play.unmask(&formed, 0, stolen.secrets().unwrap(), &rig.uploaded(), |_| true);
+    let squares: f64 = rig.play.in_clips(&formed, &rows).iter().map(|value| value * value).sum();
+    let deviation = (squares / NOISED_PARAMETERS as f64).sqrt();
+    assert!(deviation > 10.0 * rig.play.privacy().noise_in_clips(1), "the masks are off");
+
+    let seeds = wardround_identity::codec::encode(stolen.decrypted(&rig.play.kits[0].key).secrets().unwrap());
+    for (name, bytes) in files_in(&rig.path("")) {
+        assert!(!bytes.windows(32).any(|it| seeds.chunks(32).any(|seed| seed == it)), "{name:?} has a seed");
+    }
+}
+
 async fn stop_in_next_round(rig: &mut Rig) -> BudgetError {
     let begun = rig.script.borrow().begun;
     rig.announce(Stage::Keys, [rig.play.invitation()]);
@@ -280,7 +302,7 @@ async fn stop_in_next_round(rig: &mut Rig) -> BudgetError {
 
 /// Takes all masks off the agent's upload. The update has the full clip along the diagonal, where the noise has 0.04.
 fn holds_update(rig: &Rig, formed: &Formed) -> bool {
-    let memory = stored_memory(&rig.path("")).unwrap();
+    let memory = stored_memory(&rig.path("")).unwrap().decrypted(&rig.play.kits[0].key);
     let rows = rig.play.unmask(formed, 0, memory.secrets().unwrap(), &rig.uploaded(), |_| true);
     let values = rig.play.in_clips(formed, &rows).into_iter();
     let root = (NOISED_PARAMETERS as f64).sqrt();

@@ -26,6 +26,9 @@ pub(crate) struct CheckedCommittee {
 impl Round {
     pub fn committee(&mut self, turn: &mut Turn, committee: &Committee) -> Result<(), SitOut> {
         let digest = committee.digest();
+        if turn.write_ahead.committee.is_none() {
+            turn.write_ahead.secrets.bind_to_committee(digest.as_bytes());
+        }
         require(only(&mut turn.write_ahead.committee, &digest), Misbehaviour::SecondCommittee)?;
         if self.committee.is_some() {
             return Ok(());

@@ -107,7 +107,6 @@ fn a_site_that_is_restored_to_before_its_deal_deals_to_no_second_committee() {
 /// The same, if the site's machine is put back to a snapshot with its memory. A new site that makes the same random draws
 /// is in just that state.
 #[test]
-#[should_panic(expected = "known issue: restored-site-forgets")]
 fn a_site_that_is_restored_with_its_memory_cannot_be_made_to_bare_its_upload() {
     let from_snapshot = |mut play: Play| {
         play.wipe(VICTIM);
@@ -131,10 +130,7 @@ fn a_site_that_is_restored_with_its_memory_cannot_be_made_to_bare_its_upload() {
     let (mut liar, second, second_key) = from_snapshot(play);
     liar.unmask(&liar.seal_without_victim(&second));
     assert_eq!(liar.secrets_of_victim(&second), (false, true));
-    assert!(
-        first_key != second_key,
-        "known issue: restored-site-forgets: both secrets of one upload are out"
-    );
+    assert!(first_key != second_key, "both secrets of one upload are out");
 }
 
 #[test]

@@ -14,10 +14,10 @@ use crate::play::*;
 
 const FEATURES: usize = 64;
 
-/// The thief has what the site has stored, which is its memory and its upload, and the placement, which every node has.
+/// The thief has what the site has stored, the kit's key that decrypts it, and the placement, which every node has.
 #[test]
 #[should_panic(expected = "known issue: state-folder-shows-update")]
-fn a_copy_of_a_state_folder_does_not_give_the_update_without_its_noise() {
+fn a_copy_of_a_state_folder_and_its_kit_does_not_give_the_update_without_its_noise() {
     let mut play = Play::private(8.0, 10);
     play.invite_and_deal();
     let formed = play.form();

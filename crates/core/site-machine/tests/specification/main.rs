@@ -82,6 +82,7 @@ impl Study {
     fn check_deal(&self, play: &Play, site: usize, committee: &Committee) {
         let (reference, Deal { dealing, encrypted_shares }) =
             (reference(&play.stored[site]), &play.sent.deals[&site]);
+        assert!(reference.is_bound_to(committee.digest().as_bytes()));
         assert_eq!(*play.sent.keys[&site].body.share_key.as_bytes(), reference.share_key());
         assert_eq!(*dealing.body.mask_key.as_bytes(), reference.mask_key());
         let holders = Vec::from_iter(committee.share_keys().iter().map(|key| *key.as_bytes()));
@@ -180,5 +181,6 @@ fn evaluation() -> Evaluation {
 }
 
 fn reference(memory: &Memory) -> Reference {
-    Reference { seed: codec::encode(memory.secrets().unwrap())[..32].try_into().unwrap() }
+    let (seed, drawn) = codec::decode(&codec::encode(memory.secrets().unwrap())).unwrap();
+    Reference { seed, drawn }
 }

@@ -14,6 +14,8 @@ pub type Key = [u8; 32];
 /// One site in one round.
 pub struct Reference {
     pub seed: [u8; 32],
+    /// The seed as it was drawn, before it was bound to the committee.
+    pub drawn: [u8; 32],
 }
 
 /// What the masks of a round depend on.
@@ -38,7 +40,11 @@ impl Reference {
     }
 
     pub fn share_key(&self) -> Key {
-        public_key(&self.secret("share secret"))
+        public_key(&scalar("share secret", &[&self.drawn]))
+    }
+
+    pub fn is_bound_to(&self, committee: &[u8; 32]) -> bool {
+        self.seed == hash::<32>("committee seed", &[&self.drawn, committee])
     }
 
     /// The ciphertext for each holder.

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use wardround_disk::{Disk, File};
-use wardround_identity::{Digest, Kit, Name, PublicKey, codec};
+use wardround_identity::{Digest, Kit, Name, PublicKey, SigningKey, codec};
 use wardround_protocol::release::STATE_FORMATS;
 use zeroize::Zeroizing;
 
@@ -26,6 +26,8 @@ use crate::machine::{Identity, Memory};
 pub(super) struct MemoryFile {
     file: Arc<File>,
     owner: Owner,
+    /// Encrypts the secrets. Erasing them takes no key.
+    key: Option<SigningKey>,
     /// The number of the last save, which each copy holds.
     serial: Arc<Mutex<u64>>,
 }
@@ -51,7 +53,7 @@ pub(super) const FILE: &str = "memory";
 const COPY_BYTES: usize = 4096;
 const COPIES: u64 = 4;
 
-/// What the agent with this state folder last stored, secrets and all, for simulating a site that turns hostile.
+/// What the agent with this state folder last stored, with its secrets encrypted, for simulating a site that turns hostile.
 pub fn stored_memory(state_folder: &Path) -> Option<Memory> {
     newest(std::fs::read(state_folder.join(FILE)).ok()?).map(|it| it.memory)
 }
@@ -101,7 +103,8 @@ pub(super) fn erase_secrets(disk: &Disk) -> io::Result<()> {
         return Ok(());
     }
     memory.forget_secrets(owner.study);
-    MemoryFile { file: disk.open_file(FILE)?.into(), owner, serial: Arc::new(serial.into()) }.save(&memory)
+    MemoryFile { file: disk.open_file(FILE)?.into(), owner, key: None, serial: Arc::new(serial.into()) }
+        .save(&memory)
 }
 
 impl MemoryFile {
@@ -122,18 +125,26 @@ impl MemoryFile {
         }
         let Saved { serial, memory, .. } = saved;
         // The last run may have died between a write and its sync, and this one is about to act on that write.
-        let store = Self { file: Arc::new(disk.open_file(FILE)?), owner, serial: Arc::new(serial.into()) };
+        let store = Self {
+            file: Arc::new(disk.open_file(FILE)?),
+            owner,
+            key: Some(me.key.clone()),
+            serial: Arc::new(serial.into()),
+        };
         store.file.sync()?;
         disk.sync_dir()?;
         // The mark comes first, so that an old agent names the format and does not call the file damaged.
         disk.raise_format(STATE_FORMATS.newest)?;
         store.mend(&memory)?;
-        Ok((store, memory))
+        Ok((store, memory.decrypted(&me.key)))
     }
 
     /// Returns once the memory would outlast a power cut.
     pub fn save(&self, memory: &Memory) -> io::Result<()> {
-        self.write_pairs(memory)?;
+        match &self.key {
+            Some(key) => self.write_pairs(&memory.clone().encrypted(key))?,
+            None => self.write_pairs(memory)?,
+        }
         // No further save may come for long, and only a sync makes sure that the last secrets have left the disk.
         if memory.has_secrets() { Ok(()) } else { self.file.sync() }
     }
