@@ -7,7 +7,7 @@
 **The cause.** A site deleted a file as soon as the study deleted its version, although a backup may hold that version. It judged its room by the count of free bytes, which does not show a quota.
 
 **The fix.** One loop deletes, and only for lack of room. The files of deleted versions go first, and may take 256 MiB. The site also asks the disk for spare room by a trial, before any real write can fail. The trial is spread over 16 files, since one large file ended an agent under `ulimit -f` (QB4).
-A site cannot know which backups exist, so a restore from before those 256 MiB still finds no file. The agent then says which values it starts from.
+A restore from before those 256 MiB still found no file, until [the cluster named the versions of its backups](bug-old-backup-lacks-local-tensors.md).
 
 **The tests** are `the_files_of_deleted_versions_stay_only_while_they_are_small`, `older_files_never_fill_a_quota` and `test_a_site_keeps_the_local_tensors_of_the_best_version_and_those_that_a_backup_may_need`.
 

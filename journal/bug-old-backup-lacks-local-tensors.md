@@ -1,11 +1,16 @@
-# Under a keep rule, restoring an old backup can reset a site's local tensors
+# Under a keep rule, restoring an old backup could reset a site's local tensors
 
-**This bug is open.** It is left over from [the fix that keeps some files of deleted versions](bug-local-tensors-and-room.md) (Q1).
+**Who found it.** It was left over from [the fix that keeps some files of deleted versions](bug-local-tensors-and-room.md), which an independent test had asked for (Q1).
 
-**How it shows.** A study deletes versions after a backup, and their local tensors take more than 256 MiB at a site. After a restore of that backup, the site goes on from earlier values, such as the first model's, and says so in its log.
+**How it showed.** A study deleted versions after a backup, and their local tensors took more than 256 MiB at a site. After a restore of that backup, the site went on from earlier values, such as the first model's.
 
-**The cause.** A site cannot know which backups exist, so it deletes the oldest files of deleted versions beyond that room. Local tensors exist nowhere else.
+**The cause.** A site could not know which backups exist, so it deleted the oldest files of deleted versions beyond that room. Local tensors exist nowhere else.
 
-**What is left to try.** The cluster could tell the sites which versions were the newest at a backup. That has not been tried.
+**The fix.** Every backup begins with an entry in the log. The ledger now remembers which of the deleted versions a backup has listed, and names them to the sites together with the kept ones. That covers all versions of the backup, since a restored study can also go back. The versions that are kept at the upgrade from 0.4.0 count as listed.
 
-**The test** is `test_a_restored_backup_has_its_local_tensors_even_if_later_ones_were_large` in [`test_open_clients.py`](../python/tests/test_open_clients.py), which is expected to fail. It pads two later files in place of training large tensors, and passes without the padding.
+We did not simply drop the limit of 256 MiB. A site that ran short of room would then have deleted the backup's file first, as the oldest, and kept the useless ones after it.
+
+**The tests** are `test_a_restored_backup_has_its_local_tensors_even_if_later_ones_were_large` and `sites_keep_the_local_tensors_of_every_version_that_a_backup_has_listed`.
+
+**The cost.** The ledger grows by one range of numbers for each backup. The cluster never learns that a backup was thrown away, so a site keeps these files until it is short of room, and then deletes the oldest with a warning.
+A restored cluster does not know of backups after its own. If one of those is restored later, only the 256 MiB cover it.

@@ -74,7 +74,6 @@ def test_a_finished_forest_has_all_its_trees_after_going_back(mishaps):
     promise(count == 2, f"it has {count} of its 2 trees")
 
 
-@known_issue("old-backup-lacks-local-tensors")
 def test_a_restored_backup_has_its_local_tensors_even_if_later_ones_were_large(scripted):
     scripted.open("""
         new["w"] += 1e-3 * draw(1000, task.version, site)

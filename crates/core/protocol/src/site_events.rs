@@ -136,7 +136,7 @@ pub struct SiteEvents {
 /// The versions whose local tensors a site may need again.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct KeptVersions {
-    /// It is `None` as long as no version has been deleted.
+    /// The versions that the study keeps or that a backup lists. It is `None` as long as those are all.
     pub only: Option<Vec<u64>>,
     pub best: Option<u64>,
 }

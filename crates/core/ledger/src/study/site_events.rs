@@ -58,7 +58,7 @@ impl Study {
 
     fn kept_versions(&self) -> KeptVersions {
         let numbers = self.versions.iter().map(|version| version.number);
-        let kept = Vec::from_iter(numbers.filter(|&number| !self.versions.is_deleted(number)));
+        let kept = Vec::from_iter(numbers.filter(|&number| self.versions.can_come_back(number)));
         KeptVersions {
             only: (kept.len() < self.versions.len()).then_some(kept),
             best: self.best().map(|best| best.version),

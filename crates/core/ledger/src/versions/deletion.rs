@@ -41,6 +41,10 @@ pub(super) struct Deletions {
     backups: Since9<Backups>,
     /// The cluster was restored, and the root may have ended the rule after the backup. So it waits to be given again.
     is_suspended: Since9<bool>,
+    /// The latest backup lists the earlier versions that were not deleted by then.
+    backed_up_before: Since9<u64>,
+    /// The deleted versions that some backup lists, in the form of `deleted`.
+    only_in_backups: Since9<BTreeMap<u64, u64>>,
 }
 
 /// What the rest of a study has to say about its old versions.
@@ -52,7 +56,12 @@ pub(crate) struct Needs {
 
 impl Versions {
     pub fn is_deleted(&self, version: u64) -> bool {
-        self.deletions.deleted.range(..=version).next_back().is_some_and(|(_, &end)| version < end)
+        is_in_ranges(&self.deletions.deleted, version)
+    }
+
+    /// Whether a study could still go on from this version, if need be after the restore of a backup.
+    pub fn can_come_back(&self, version: u64) -> bool {
+        !self.is_deleted(version) || is_in_ranges(&self.deletions.only_in_backups, version)
     }
 
     /// Whether even the newest version is deleted. Such a study has finished for good.
@@ -150,6 +159,7 @@ impl Versions {
         } else {
             let given_up = self.given_up(needs, audit.format);
             self.deletions.backups.begin(id, audit.at, newest + 2, given_up);
+            *self.deletions.backed_up_before = newest + 2;
         }
     }
 
@@ -173,6 +183,8 @@ impl Versions {
         if let Some(before) = self.deletions.backup_of_format_8.take() {
             self.deletions.backups.begin(0, at, before, BTreeSet::new());
         }
+        // Format 8 did not record which versions its finished backups list.
+        *self.deletions.backed_up_before = self.newest().number + 1;
         if is_restored {
             self.suspend_rule();
         }
@@ -247,6 +259,9 @@ impl Versions {
             self.deletions.spared.remove(&version);
             add_to_ranges(&mut ranges, version);
             add_to_ranges(&mut self.deletions.deleted, version);
+            if version < *self.deletions.backed_up_before {
+                add_to_ranges(&mut self.deletions.only_in_backups, version);
+            }
         }
         for (from, before) in ranges {
             audit.record(Event::Deleted { from, before });
@@ -255,6 +270,10 @@ impl Versions {
             self.drop_working_files();
         }
     }
+}
+
+fn is_in_ranges(ranges: &BTreeMap<u64, u64>, number: u64) -> bool {
+    ranges.range(..=number).next_back().is_some_and(|(_, &end)| number < end)
 }
 
 /// Adds a number that is in none of the ranges, and joins those that then touch.

@@ -47,6 +47,21 @@ fn the_file_of_a_deleted_version_stays_while_a_kept_one_is_the_same_model() {
 }
 
 #[test]
+fn sites_keep_the_local_tensors_of_every_version_that_a_backup_has_listed() {
+    let mut rig = at_version(3);
+    retain(&mut rig, |_| {});
+    for _ in 0..2 {
+        let backup = begin_backup(&mut rig);
+        rig.operate(Operation::EndBackup(backup));
+        save(&mut rig, 6);
+    }
+    assert_eq!(kept(&rig), [14, 15]);
+    let versions = rig.ledger.study().unwrap().versions();
+    let needed = Vec::from_iter((0..=15).filter(|&it| versions.can_come_back(it)));
+    assert_eq!(needed, [2, 3, 4, 8, 9, 10, 14, 15]);
+}
+
+#[test]
 fn each_backup_holds_the_versions_that_it_lists_until_it_ends() {
     let mut rig = at_version(3);
     retain(&mut rig, |_| {});

@@ -1,8 +1,8 @@
 //! The files of a site's local tensors, which exist nowhere else.
 //!
 //! `local-N.safetensors` holds those that go with version N: the result of training on version N - 1. A file stays for as long
-//! as the study keeps a version that it serves, since the study may go back to that version, or choose it as its best.
-//! Other files stay while there is room, since restoring a backup can bring a deleted version back.
+//! as the study or a backup has a version that it serves, since the study may go back to that version, or choose it as its best.
+//! Other files stay while they are small, since a restored cluster does not know of the backups after its own.
 
 use std::collections::BTreeSet;
 use std::io;
