@@ -8,6 +8,8 @@
 
 **The fix.** A kit that records nothing of a cluster which has already run also notes the entry with which its node joins. That entry comes after all that was confirmed, and the node is not ready before it. Other kits do not note it, or two empty folders would wait beside a survivor that had only missed a restart.
 
-**The test.** `test_renewed_kits_guard_the_log_before_it_has_another_line` in [`test_unmounted_volumes.py`](../python/tests/test_unmounted_volumes.py).
+A node that catches up by a snapshot may find its own entry inside it, and then never applies it. We found that by reading. So such a kit also notes each snapshot that its node restores.
 
-**The cost.** None. By reading, a node that gets its own entry inside a snapshot still notes nothing until the next audit line or restart. Snapshots mostly follow rounds, which write lines.
+**The tests** are `test_renewed_kits_guard_the_log_before_it_has_another_line` and the one after it, in [`test_unmounted_volumes.py`](../python/tests/test_unmounted_volumes.py).
+
+**The cost.** None.

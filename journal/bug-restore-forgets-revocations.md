@@ -1,6 +1,6 @@
-# A restore forgets the revocations and convictions after its backup
+# A restore with a fresh kit forgets the revocations and convictions after its backup
 
-**This bug is open.**
+**This bug is fixed if a node's kit outlasts the loss.** It stays open for fresh or read-only kits, and for revoked nodes.
 
 **Who found it.** The manual has always said so, and the list of known bugs has it as K47.
 
@@ -8,14 +8,19 @@
 
 **The cause.** Only the log holds a revocation, and the restore is for a cluster that has lost its log.
 
-**What we weighed.** None of these was built.
+**The fix.** Each node notes in its kit's `revoked.json` the staff that are revoked, and the keys of sites that are revoked, replaced or convicted. It does so before the operator gets an answer. `cluster restore` revokes those whom its backup still has in good standing, names them, and writes a line `still_revoked` for each. So they are shut out before the first node serves. `audit verify` accepts such a line without an operator's signature only at the moment of a restore.
+
+A convicted site is revoked, because the proof of its conviction is lost. The file has a checksum, and a damaged one stops the restore. A thief's revocations are carried over too, unless the operator deletes the file.
+
+**The cost** is one synced write to the kit for each revocation.
+
+**What is left.** If no kit has the file, nothing that the new cluster is given differs from a history without the revocation. It could then be safe only by distrusting every member. We built neither of these ways to do so:
 
 | Option | Why not |
 |---|---|
 | The restored cluster serves only operators until the root's first waiver | It closes the gap only if the operator remembers every revocation, as today, and not for a revoked operator. Hospitals could not find out about the restore meanwhile. |
-| Each node notes revocations in its kit | That helps only if a kit outlasts its machine, and the manual allows fresh kits. It is the cheapest partial cure. |
 | Every member needs a new membership after a restore | That is complete, but takes 400 hospitals through admission again on the worst day. |
 
 **The same entry of that list** had two more parts. A download that has begun is [now broken off](bug-revoked-reader.md). A replica cannot be revoked while another of three is down: the command refuses, since the two that would remain are no majority without the one that is down. The thief's replica follows the log until the operator has brought that one back or replaced it. A majority that needs a node cannot keep the log from it.
 
-**The test.** `a_site_that_was_revoked_after_the_backup_stays_shut_out` in the `ledger` suite.
+**The tests.** [`test_restored_revocations.py`](../python/tests/test_restored_revocations.py) shows the fix. `a_site_that_was_revoked_after_the_backup_stays_shut_out` in the `ledger` suite has no kit, and is expected to fail.

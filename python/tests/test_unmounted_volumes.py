@@ -1,5 +1,6 @@
 """Replicas start on empty folders, and their kits show that the other disks lack something."""
 
+import json
 import shutil
 import signal
 import time
@@ -8,7 +9,7 @@ import pytest
 
 from alliance import NODES, SITES
 from cluster import wait_for
-from mishaps import hashes, lose_memory
+from mishaps import hashes, lose_memory, within
 from test_disks import who_waits
 
 NAMES = [f"node-{node}" for node in NODES]
@@ -153,3 +154,20 @@ def test_renewed_kits_guard_the_log_before_it_has_another_line(mishaps):
     mishaps.start_nodes()
     waiting = wait_for(lambda: who_waits(mishaps) or mishaps.ask_afresh(1, "status"), "an outcome")
     assert "has served a cluster whose data is not in these folders" in waiting.get("advice", "")
+
+
+def test_a_renewed_kit_notes_a_snapshot_although_its_node_applies_no_entry(mishaps):
+    """The entry with which a node joins may be in a snapshot. Here its peers cannot send it any."""
+    mishaps.put_nodes_behind_relays()
+    mishaps.begin(rounds=2)
+    mishaps.advance(2)
+    # The nodes compact their logs meanwhile.
+    time.sleep(10)
+    mishaps.end("node-3")
+    shutil.rmtree(mishaps.folder / "node-3")
+    mishaps.run("alliance issue node 3 --root root --out node-3")
+    mishaps.relays[3].point_at(None)
+    mishaps.start_node(3)
+    milestone = mishaps.folder / "node-3/milestone.json"
+    wait_for(milestone.exists, "node 3 to start its log")
+    assert within(20, lambda: json.loads(milestone.read_text())["index"]), "the kit guards nothing"

@@ -234,7 +234,8 @@ fn documents() -> Samples {
         Founded { format },
         Migrated { from_format, format },
         Upgraded { format },
-        Checkpoint { checkpoint, signer }
+        Checkpoint { checkpoint, signer },
+        StillRevoked { role, name }
     );
     let as_a_line = |event: fn(&mut Maker) -> Event| {
         move |maker: &mut Maker| Line {

@@ -208,6 +208,16 @@ impl Kit {
         self.folder().map_or(Ok(()), |folder| folder.sync(MILESTONE))
     }
 
+    /// A node's note of the members that are shut out. It too outlives the data folder.
+    pub fn revocations(&self) -> Result<Option<String>, KitError> {
+        let dir = self.dir.as_deref().filter(|dir| dir.join(REVOKED).is_file());
+        dir.map(|dir| Folder::at(dir).read(REVOKED, str::parse::<String>)).transpose()
+    }
+
+    pub fn store_revocations(&self, text: &str) -> Result<(), KitError> {
+        self.folder().map_or(Ok(()), |folder| folder.write(REVOKED, text))
+    }
+
     /// A node renews its own certificate, for the same lifetime, so that a cluster can start after any outage.
     pub fn renew_with_cluster_key(&self, now: Time) -> Result<(), KitError> {
         let (Some(cluster), true) = (self.cluster_key(), self.renewal_due(now)) else { return Ok(()) };
@@ -265,3 +275,4 @@ pub(crate) const CERTIFICATE: &str = "certificate.pem";
 pub(crate) const ROOT: &str = "root.pub";
 const REMOVED: &str = "removed.txt";
 const MILESTONE: &str = "milestone.json";
+const REVOKED: &str = "revoked.json";

@@ -31,6 +31,15 @@ pub struct Enrolment {
     pub membership: Signed<Membership>,
 }
 
+/// The members that are shut out, in a form that still names them in the roster of an earlier backup.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Revocations {
+    /// The keys of sites that were revoked or replaced.
+    pub site_keys: BTreeSet<PublicKey>,
+    pub convicted_keys: BTreeSet<PublicKey>,
+    pub staff: BTreeSet<(Role, Name)>,
+}
+
 impl Roster {
     /// Whether the holder of a root-signed membership is in good standing.
     pub fn check(&self, member: &Membership, now: Time) -> Result<(), Refusal> {
@@ -62,6 +71,22 @@ impl Roster {
 
     pub fn revoked_nodes(&self) -> &BTreeSet<NodeId> {
         &self.revoked_nodes
+    }
+
+    pub fn revocations(&self) -> Revocations {
+        let key_of = |name| self.sites.get(name).map(|site| site.membership.body.key);
+        let in_use = self.sites.keys().filter(|name| !self.revoked.contains(*name)).filter_map(key_of);
+        Revocations {
+            site_keys: &self.keys - &in_use.collect(),
+            convicted_keys: self.convicted.iter().filter_map(key_of).collect(),
+            staff: self.revoked_staff.clone(),
+        }
+    }
+
+    /// A command that changes [`Self::revocations`] changes one of these numbers, which take no time to get.
+    pub fn revocation_counts(&self) -> [usize; 4] {
+        let replaced_keys = self.keys.len().saturating_sub(self.sites.len());
+        [replaced_keys, self.revoked.len(), self.convicted.len(), self.revoked_staff.len()]
     }
 
     pub fn get(&self, site: &Name) -> Option<&Enrolment> {
@@ -149,6 +174,24 @@ impl Roster {
             audit.record(AllianceEvent::StaffRevoked { role, name, by: by.clone() });
         }
         Ok(())
+    }
+
+    /// Revokes those who were shut out after this roster was backed up, and returns them. A conviction becomes a
+    /// revocation, since its proof is lost.
+    pub(crate) fn revoke_again(&mut self, later: &Revocations, audit: &mut Audit) -> Vec<(Role, Name)> {
+        let mut revoked = Vec::new();
+        for (name, site) in &self.sites {
+            let key = site.membership.body.key;
+            let is_convicted_since = later.convicted_keys.contains(&key) && !self.convicted.contains(name);
+            if (later.site_keys.contains(&key) || is_convicted_since) && self.revoked.insert(name.clone()) {
+                revoked.push((Role::Site, name.clone()));
+            }
+        }
+        revoked.extend(later.staff.iter().filter(|&it| self.revoked_staff.insert(it.clone())).cloned());
+        for (role, name) in revoked.iter().cloned() {
+            audit.record(AllianceEvent::StillRevoked { role, name });
+        }
+        revoked
     }
 
     pub(crate) fn revoke_node(&mut self, node: NodeId, by: &Name, audit: &mut Audit) {

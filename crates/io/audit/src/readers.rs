@@ -1,6 +1,6 @@
 //! Which sites may read a line: those of its study, and those that need it to verify their own studies.
 
-use wardround_identity::Name;
+use wardround_identity::{Name, Role};
 use wardround_legacy::protocol as old;
 use wardround_protocol::{AllianceEvent, Event, Line};
 
@@ -66,6 +66,7 @@ fn readers_of(event: &AllianceEvent) -> Readers {
     match event {
         AllianceEvent::Enrolled { site, .. }
         | AllianceEvent::Revoked { site, .. }
+        | AllianceEvent::StillRevoked { role: Role::Site, name: site }
         | AllianceEvent::Reinstated { site, .. } => Readers::PeersOf(site.clone()),
         AllianceEvent::Checkpoint { .. }
         | AllianceEvent::KeyRotated { .. }
@@ -75,6 +76,7 @@ fn readers_of(event: &AllianceEvent) -> Readers {
         | AllianceEvent::ClusterRestored
         | AllianceEvent::RestoredClusterFormed => Readers::EverySite,
         AllianceEvent::StaffRevoked { .. }
+        | AllianceEvent::StillRevoked { .. }
         | AllianceEvent::NodeRevoked { .. }
         | AllianceEvent::NodeChangeOrdered { .. }
         | AllianceEvent::NodeChangeCancelled { .. }

@@ -76,6 +76,12 @@ impl RaftStateMachine<Types> for Applier {
         let mut restore = JoinSet::new();
         restore.spawn_on(async move { machine.restore(&bytes).await }, &self.owner);
         self.check(restore.join_next().await.expect("one task was spawned"))?;
+        if let Some(last) = meta.last_log_id {
+            let machine = self.machine.clone();
+            let place =
+                Place { term: last.leader_id.term, index: last.index * MAX_COMMANDS_PER_ENTRY as u64 };
+            self.check(spawn_blocking(move || machine.after_restore(place)).await.map(Ok))?;
+        }
         self.reached = meta.clone();
         self.applied_index.send_replace(meta.last_log_id.index());
         self.store.keep_snapshot(Snapshot { meta: meta.clone(), snapshot: state });

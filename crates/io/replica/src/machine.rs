@@ -74,6 +74,9 @@ pub trait Machine: Send + Sync + 'static {
     /// Replaces the state. It runs on the runtime that started the replica, and may take long, but the node cannot vote
     /// meanwhile. If it still needs peers, it should keep trying them rather than fail.
     fn restore(&self, snapshot: &[u8]) -> impl Future<Output = io::Result<()>> + Send;
+
+    /// Called once a snapshot is restored, with the first place of its last entry. It may block.
+    fn after_restore(&self, _place: Place) {}
 }
 
 /// A [`Machine`] that deals in bytes, so that nothing but [`crate::Replica`] is generic.
@@ -84,6 +87,7 @@ pub(crate) trait ByteMachine: Send + Sync {
     fn snapshot(&self) -> io::Result<Vec<u8>>;
     fn prepare_to_restore<'a>(&'a self, snapshot: &'a [u8]) -> BoxFuture<'a, io::Result<()>>;
     fn restore<'a>(&'a self, snapshot: &'a [u8]) -> BoxFuture<'a, io::Result<()>>;
+    fn after_restore(&self, place: Place);
 }
 
 impl<M: Machine> ByteMachine for M {
@@ -116,6 +120,10 @@ impl<M: Machine> ByteMachine for M {
 
     fn restore<'a>(&'a self, snapshot: &'a [u8]) -> BoxFuture<'a, io::Result<()>> {
         Box::pin(Machine::restore(self, snapshot))
+    }
+
+    fn after_restore(&self, place: Place) {
+        Machine::after_restore(self, place);
     }
 }
 

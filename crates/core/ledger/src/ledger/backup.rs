@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Digest, Rotation, Signed};
+use wardround_identity::{Digest, Name, Role, Rotation, Signed};
 use wardround_merkle::Frontier;
 use wardround_protocol::AllianceEvent;
 
 use crate::audit::Audit;
-use crate::{Applied, Authority, Ledger, NodeId, Outcome, Studies, Study};
+use crate::{Applied, Authority, Ledger, NodeId, Outcome, Revocations, Studies, Study};
 
 /// The rounds under way and the open inquests are left out, since they hold shares and what came of shares.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -80,6 +80,25 @@ impl Ledger {
     /// Lets a ledger that has just been [restored](Backup::restore) do without a state that its backup has lost.
     pub fn forget_optimizer_state(&mut self, hash: Digest) {
         self.studies.iter_mut().for_each(|study| study.forget_optimizer_state(hash));
+    }
+
+    /// Has a ledger that has just been [restored](Backup::restore) shut out whom the lost cluster had. Returns the members
+    /// that this revokes, and the audit lines.
+    pub fn revoke_again(
+        &mut self,
+        later: &Revocations,
+        authority: &Authority,
+    ) -> (Vec<(Role, Name)>, Vec<String>) {
+        let mut revoked = Vec::new();
+        let Applied { lines, .. } = self.audited(self.audit.last_at, authority, |ledger, audit| {
+            revoked = ledger.roster.revoke_again(later, audit);
+            if !revoked.is_empty() {
+                ledger.follow_roster(authority, audit);
+                audit.checkpoint(authority);
+            }
+            Outcome::Done
+        });
+        (revoked, lines)
     }
 
     /// Agents ignore a list of nodes unless its revision is higher than any that they have seen, and the lost cluster's may

@@ -129,6 +129,7 @@ fn a_restored_clusters_list_of_nodes_has_a_higher_revision_than_the_lost_ones_ha
     }
 }
 
+/// No node's kit has outlasted the loss here.
 #[test]
 #[should_panic(expected = "known issue: restore-forgets-revocations")]
 fn a_site_that_was_revoked_after_the_backup_stays_shut_out() {

@@ -60,7 +60,7 @@ impl Authors {
         self.open.take_if(|open| open.at != line.at);
         let just_revoked_by = self.just_revoked_by.take();
         let unordered = match &line.event {
-            Event::Alliance(event) => self.unordered_for_all(event, just_revoked_by),
+            Event::Alliance(event) => self.unordered_for_all(event, just_revoked_by, line.at),
             event => line.study.as_ref().and_then(|study| self.unordered_in(study, event, line.at)),
         };
         if let Some(by) = unordered.filter(|_| !self.has_gaps) {
@@ -116,7 +116,8 @@ impl Authors {
                 self.site_keys.entry(site.clone()).or_default().insert(membership.body.key);
                 false
             }
-            AllianceEvent::StaffRevoked { role: Role::Operator, name, .. } => {
+            AllianceEvent::StaffRevoked { role: Role::Operator, name, .. }
+            | AllianceEvent::StillRevoked { role: Role::Operator, name } => {
                 self.revoked_operators.insert(name.clone());
                 false
             }
@@ -138,7 +139,12 @@ impl Authors {
 
     /// The operator that the line names, if no order covers it.
     #[deny(clippy::wildcard_enum_match_arm)]
-    fn unordered_for_all(&mut self, event: &AllianceEvent, just_revoked_by: Option<Name>) -> Option<String> {
+    fn unordered_for_all(
+        &mut self,
+        event: &AllianceEvent,
+        just_revoked_by: Option<Name>,
+        at: Time,
+    ) -> Option<String> {
         let (by, is_ordered) = match event {
             AllianceEvent::Enrolled { membership, by, .. } => {
                 let digest = membership.body.signed_digest();
@@ -185,6 +191,9 @@ impl Authors {
             AllianceEvent::BackedUp { by } => (by, self.spend_on(by, Operation::NoteBackup)),
             AllianceEvent::KeyRotated { rotation, by } => {
                 (by, self.spend_on(by, Operation::RotateKey(rotation.clone())))
+            }
+            AllianceEvent::StillRevoked { .. } => {
+                return (self.rounds_ended_at != Some(at)).then(|| "an operator".into());
             }
             AllianceEvent::NodesChanged { .. }
             | AllianceEvent::NodeMoved { .. }

@@ -1,0 +1,41 @@
+"""A node's kit carries revocations across the restore of an earlier backup."""
+
+from alliance import NODES
+from mishaps import flip_a_bit
+
+
+def test_members_that_were_revoked_after_the_backup_stay_shut_out(mishaps):
+    mishaps.begin(sites="abcd")
+    mishaps.advance(1)
+    for role in "reader", "operator":
+        mishaps.run(f"alliance issue {role} former-{role} --root root --out former-{role}")
+    mishaps.operate("cluster backup backup")
+    for member in "d", "former-reader --role reader", "former-operator --role operator":
+        mishaps.operate(f"roster revoke {member}")
+    mishaps.restore()
+    for kit in "d", "former-reader", "former-operator":
+        run = mishaps.attempt(f"model get --out stolen --kit {kit}")
+        assert run.returncode != 0 and "revoked" in run.stderr, f"{kit}: {run.stdout}{run.stderr}"
+
+    # The manual has the operator repeat it.
+    mishaps.operate("roster revoke d")
+    mishaps.waive()
+    mishaps.advance_after_restore(1, "abc")
+    assert mishaps.audit("saved")[-1]["sites"] == list("abc")
+    assert len(mishaps.audit("still_revoked")) == 3
+    for kit in "operator", "a":
+        mishaps.write(f"{kit}.jsonl", mishaps.attempt(f"audit export --kit {kit}", check=True).stdout)
+        mishaps.run(f"audit verify {kit}.jsonl --kit {kit}")
+
+
+def test_a_damaged_note_of_revocations_does_not_count_as_none(mishaps):
+    mishaps.start_nodes()
+    mishaps.enrol_sites("a")
+    mishaps.operate("cluster backup backup")
+    mishaps.operate("roster revoke a")
+    mishaps.lose(*NODES)
+    flip_a_bit(mishaps.folder / "node-1/revoked.json")
+    run = mishaps.attempt("cluster restore backup --kit node-1 --data data-1")
+    assert run.returncode != 0 and "revoked.json" in run.stderr
+    run = mishaps.attempt("cluster restore backup --kit node-2 --data data-2")
+    assert run.returncode == 0 and "the site a is revoked" in run.stderr
