@@ -40,8 +40,8 @@ pub fn on_sum(folder: &RunFolder, node: u64, draws: Draws) -> io::Result<OnSum> 
             SumPlace::Unmasked => Sum::Unmasked,
             SumPlace::Range => Sum::Checked,
             SumPlace::Step => Sum::Step,
-            // A scenario has no name for this place.
-            SumPlace::Unrotated => return,
+            // A scenario has no name for these places.
+            SumPlace::Unrotated | SumPlace::LastRows => return,
         };
         let is_for_this_sum = |order: &fs::DirEntry| {
             let wanted = fs::read(order.path()).ok().and_then(|it| serde_json::from_slice(&it).ok());

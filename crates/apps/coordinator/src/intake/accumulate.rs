@@ -228,7 +228,12 @@ impl Batcher {
         let again = uploads.last().filter(|_| is_planted(Bug::AddedTwice));
         let blobs = Vec::from_iter(uploads.iter().chain(again).map(|proven| proven.slot.blob.clone()));
         let intake = self.intake.clone();
-        wardround_net::blocking(move || intake.batch_for_the_log(&format, &blobs).ok()).await
+        wardround_net::blocking(move || {
+            let sum = intake.batch_for_the_log(&format, &blobs).ok()?;
+            intake.check_new_batch(&format, &blobs, |bytes| Ok(sum.slice(bytes))).ok()?;
+            Some(sum)
+        })
+        .await
     }
 
     /// Waits for uploads that the log would accept. Those of one call are all for one round.
@@ -286,7 +291,15 @@ impl Batcher {
                 io::Error::other("one of its parts is damaged")
             }
         };
-        let making = async { self.intake.adder.make_sum(&format, parts, sum.clone()).await.map_err(explain) };
+        let making = async {
+            let blobs = Vec::from_iter(parts.iter().map(|(blob, _)| blob.clone()));
+            self.intake.adder.make_sum(&format, parts, sum.clone()).await.map_err(explain)?;
+            let (intake, format, sum) = (self.intake.clone(), format.clone(), sum.clone());
+            wardround_net::blocking(move || {
+                intake.check_new_batch(&format, &blobs, |bytes| Ok(sum.read(bytes)?))
+            })
+            .await
+        };
         self.store(batch, &sum, making).await
     }
 

@@ -26,11 +26,13 @@ use prometheus_client::metrics::counter::Counter;
 use tokio::sync::Semaphore;
 use wardround_disk::Disk;
 use wardround_identity::Digest;
+use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{SMALL_UPLOAD_BYTES, Timing, UploadFormat};
 use wardround_threads::{blocking, is_simulated};
 
-use self::blob::Checks;
+use self::blob::{Blob, Checks};
 use self::formats::Formats;
+use self::relay::evidence::uncommitted_rows;
 use self::relay::{Deliveries, Relays};
 use self::staging::Rooms;
 use self::staging::Staging;
@@ -38,6 +40,7 @@ use self::store::BatchStore;
 use self::sum::Adder;
 use crate::budget::Budget;
 use crate::peers::{PartialSum, WantedSum};
+use crate::pieces::place_of;
 use crate::sum_tap::SumTap;
 use crate::throttle::Throttle;
 
@@ -138,6 +141,25 @@ impl Intake {
                 Err(damaged) => self.store.drop_damaged(&damaged),
             }
         }
+    }
+
+    /// Checks the move marks and the metrics of a new batch, whose bytes `read` gives. No commitment covers those rows, so
+    /// only adding its `parts` a second time can show a flipped bit. It blocks.
+    fn check_new_batch(
+        &self,
+        format: &UploadFormat,
+        parts: &[Arc<Blob>],
+        read: impl FnOnce(Range<usize>) -> io::Result<Bytes>,
+    ) -> io::Result<()> {
+        let made = read(place_of(format, 0, uncommitted_rows(format)))?;
+        let is_damaged = |_| io::Error::other("one of its parts is damaged");
+        let again = sum::add_up(format, uncommitted_rows(format), parts).map_err(is_damaged)?;
+        if made == again || is_planted(Bug::AddedTwice) {
+            return Ok(());
+        }
+        self.effort.own_faults.inc();
+        tracing::error!("two additions of the same uploads gave different sums; check this node's memory");
+        Err(io::Error::other("its metrics were miscomputed"))
     }
 
     /// Some bytes of a batch, if this node has a sound copy.

@@ -21,9 +21,11 @@ use wardround_proofs::{SumError, Total};
 use wardround_protocol::{RoundId, UploadFormat};
 use wardround_secagg::Pass;
 
+use crate::intake::relay::evidence::uncommitted_rows;
 use crate::log::Log;
 use crate::peers::{Order, RangeOutcome, Slices};
 use crate::pieces::place_of;
+use crate::sum_tap::SumPlace;
 use crate::unmask::{Base, Done, Gathered, Parts, SealedSum, Setback, Shares};
 
 /// Has a sealed round's sum opened, and judges it.
@@ -50,6 +52,8 @@ struct Attempts {
 /// The rows after the values, unmasked, of a sum that its size reports allowed to be opened.
 struct LastRows {
     sum: Gathered,
+    /// The move marks and the metrics, added up and unmasked a second time. No commitment would show a flipped bit in them.
+    again: Vec<u8>,
     reviewed: Reviewed,
     shares: Arc<Shares>,
 }
@@ -153,8 +157,13 @@ impl Unmasker {
     ) -> Result<LastRows, Failure> {
         let format = sum.format.clone();
         let rows = format.layout().value_rows().end..format.rows().end;
-        let (mut last, first_pass) =
-            tokio::try_join!(sum.gather(rows, attempt), async { Ok(sum.shares(Pass::Reports).await?) })?;
+        let uncommitted = uncommitted_rows(&format);
+        let (mut last, again, first_pass) = tokio::try_join!(
+            sum.gather(rows, attempt),
+            async { Ok(sum.words(uncommitted.clone(), attempt).await) },
+            async { Ok(sum.shares(Pass::Reports).await?) }
+        )?;
+        let again = sum.take_off(&first_pass, uncommitted.clone(), again).await;
         last.words = sum.take_off(&first_pass, last.rows.clone(), last.words).await;
         let (mut last, reviewed) = blocking(move || {
             let words = format.integers(last.rows.clone(), &last.words);
@@ -170,14 +179,16 @@ impl Unmasker {
         }
         let shares = sum.shares(Pass::Updates).await?;
         last.words = sum.take_off(&shares, last.rows.clone(), last.words).await;
-        Ok(LastRows { sum: last, reviewed, shares })
+        self.parts.node.intake.tap.show(SumPlace::LastRows, &mut last.words);
+        let again = sum.take_off(&shares, uncommitted, again).await;
+        Ok(LastRows { sum: last, again, reviewed, shares })
     }
 }
 
 /// Judges the sum, if every part has opened its commitments.
 fn judge(
     format: &UploadFormat,
-    LastRows { sum: last, reviewed, shares }: LastRows,
+    LastRows { sum: last, again, reviewed, shares }: LastRows,
     parts: &[Done],
     base: &Base,
 ) -> Result<(Approved, Recipe, Figures), Setback> {
@@ -211,6 +222,9 @@ fn judge(
     }
     let checked = last.total.checked_sum(ranges);
     let checked = checked.ok_or_else(|| Failure::Node("the replicas have checked other sums".into()))?;
+    if last.words[place_of(format, last.rows.start, uncommitted_rows(format))] != again {
+        return Err(Failure::Node("its metrics or move marks came out differently twice".into()).into());
+    }
     let [marks, metrics] = [format.marks_row(), format.metrics_row()]
         .map(|row| format.words(row, &last.words[place_of(format, last.rows.start, row..row + 1)]));
     let sum = Sum { checked, figures: &figures, marks: &marks, metrics: &metrics };

@@ -100,16 +100,21 @@ async fn a_sum_that_changes_while_its_rotation_is_undone_is_not_saved() {
 
 /// No commitment covers the metrics, which are the last words of a sum.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: unchecked-flips")]
-async fn metrics_that_change_before_they_are_in_a_batch_are_noticed() {
-    let flip: OnSum = Arc::new(|place, words| {
-        if place == SumPlace::NewBatch {
-            words[words.len() - 1] ^= 1;
-        }
-    });
-    let ward = Ward::open_here(3, PARAMETERS, "expected_training_s = 1", |_| Some(flip.clone())).await;
-    let is_noticed = !finish(&ward).await.is_empty() || ward.metric(MISCOMPUTED).await > 0;
-    assert!(is_noticed, "known issue: unchecked-flips: every round was saved with changed metrics");
+async fn metrics_that_change_in_a_new_batch_or_in_the_leader_are_made_again() {
+    for faulty_place in [SumPlace::NewBatch, SumPlace::LastRows] {
+        let left = Arc::new(AtomicUsize::new(3));
+        let flip: OnSum = Arc::new(move |place, words| {
+            if place == faulty_place && left.fetch_update(Relaxed, Relaxed, |it| it.checked_sub(1)).is_ok() {
+                words[words.len() - 1] ^= 1;
+            }
+        });
+        let ward = Ward::open_here(3, PARAMETERS, "expected_training_s = 1", |_| Some(flip.clone())).await;
+        assert_eq!(
+            (finish(&ward).await, ward.metric(MISCOMPUTED).await),
+            (Vec::new(), 3),
+            "{faulty_place:?}"
+        );
+    }
 }
 
 /// Flips a bit of the first so many sums that pass this place, at any node.
