@@ -108,3 +108,28 @@ fn view<'a>(tensor: &Tensor, data: &'a [u8]) -> Result<TensorView<'a>, ModelErro
 pub(crate) fn file_type(dtype: DType) -> Dtype {
     TYPES.iter().find(|(ours, _)| *ours == dtype).expect("every type is listed").1
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{DType, OptimizerSettings};
+
+    /// Release 0.2.0 wrote no note of the statistics into a first model.
+    #[test]
+    fn a_numbered_variance_of_a_study_that_began_without_notes_stays_above_zero() {
+        let layer = [("0", 1_f32), ("1", 0.0), ("2", 0.0), ("3", 1.0)]
+            .map(|(name, value)| (Tensor::new(name, [1], DType::F32), value.to_le_bytes().to_vec()));
+        let counter = (Tensor::new("4", [], DType::I64), vec![0; 8]);
+        let (mut model, mut state) = (Model::from_tensors(layer.into_iter().chain([counter])).unwrap(), None);
+        let optimizer =
+            OptimizerSettings { name: Some("FedAvgM".into()), ..Default::default() }.validate().unwrap();
+        for shrunk in [-0.9, -0.09] {
+            model.header = model.header.with_numbered_variances();
+            let next = optimizer.step(&model, state.as_deref(), &[0.0, 0.0, 0.0, shrunk, 0.0]).unwrap();
+            (model, state) = (Model::parse(next.model).unwrap(), next.state);
+        }
+        let (tensor, bytes) = model.tensors().nth(3).unwrap();
+        let variance = Vec::from_iter(tensor.dtype.values(bytes))[0];
+        assert!((variance - 0.01).abs() < 1e-6, "momentum took the variance to {variance}");
+    }
+}

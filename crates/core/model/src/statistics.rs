@@ -11,7 +11,7 @@ use wardround_plan::Tensors;
 
 use crate::compact::PIECE;
 use crate::layout::{STATISTICS_KEY, Statistic};
-use crate::{Base, BaseError, Layout, Tensor};
+use crate::{Base, BaseError, Header, Layout, Tensor};
 
 /// What keeps a run of one tensor's elements from going below zero.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -33,7 +33,7 @@ impl Base {
             let fits = |it: &&Tensor| is_vector(it) && self.all(it, |value| value >= 0.0);
             let Some(variance) = self.tensor(name).filter(fits) else { return Ok(Err(name)) };
             // Frameworks list a layer's running mean just before its variance.
-            if let Some(mean) = neighbour(&self, name, -1).filter(|it| it.shape == variance.shape) {
+            if let Some(mean) = neighbour(self.layout(), name, -1).filter(|it| it.shape == variance.shape) {
                 notes.entry(mean.name.clone()).or_insert(Statistic::Mean);
             }
             notes.insert(name.clone(), Statistic::Variance);
@@ -55,7 +55,9 @@ impl Base {
     /// The counters of batches that follow the variances of numbered layers. Their names do not show what they are.
     pub fn numbered_counters(&self) -> impl Iterator<Item = &Tensor> {
         let variances = self.layout().tensors().iter().filter(|it| it.noted == Some(Statistic::Variance));
-        variances.filter_map(|variance| neighbour(self, &variance.name, 1)).filter(|it| is_counter(it))
+        variances
+            .filter_map(|variance| neighbour(self.layout(), &variance.name, 1))
+            .filter(|it| is_counter(it))
     }
 
     fn stated_or_found(&self) -> Result<BTreeMap<String, Statistic>, BaseError> {
@@ -82,6 +84,35 @@ impl Base {
             self.read(index, first, &mut values);
             values.into_iter().all(&test)
         })
+    }
+}
+
+impl Header {
+    /// For a study that release 0.2.0 may have begun, whose header has no notes. Later versions lack the first values, so
+    /// this goes by the order and the shapes of numbered tensors alone.
+    ///
+    /// The variances count only as possible ones. They thus keep their part of the optimizer's stored state, and a wrong
+    /// guess does not hold a trained vector at zero.
+    pub fn with_numbered_variances(self) -> Self {
+        let layout = &self.layout;
+        if layout.tensors().iter().any(|it| it.noted.is_some()) {
+            return self;
+        }
+        let ends_a_layer = |tensor: &Tensor| {
+            let at = |offset| neighbour(layout, &tensor.name, offset);
+            let alike_before =
+                (1_i64..).take_while(|back| at(-back).is_some_and(|it| it.shape == tensor.shape));
+            let alike_before = alike_before.count();
+            // A list without counters has a layer's scale, shift and mean before its variance.
+            is_vector(tensor)
+                && alike_before >= if at(1).is_some_and(is_counter) { 1 } else { 3 }
+                && at(1).is_none_or(|next| next.shape != tensor.shape || is_counter(next))
+        };
+        let noted = |it: &Tensor| Tensor {
+            noted: ends_a_layer(it).then_some(Statistic::PossibleVariance),
+            ..it.clone()
+        };
+        Self { layout: Layout::new(layout.tensors().iter().map(noted).collect()), ..self }
     }
 }
 
@@ -158,7 +189,7 @@ fn find(model: &Base) -> BTreeMap<String, Statistic> {
     {
         // Every running variance has a running mean of the same shape. In a list, that comes just before it.
         let has_mean = if is_list {
-            neighbour(model, &tensor.name, -1).is_some_and(|before| before.shape == tensor.shape)
+            neighbour(model.layout(), &tensor.name, -1).is_some_and(|before| before.shape == tensor.shape)
         } else {
             vectors_by_shape[&tensor.shape] > 1
         };
@@ -187,7 +218,7 @@ struct Layer<'a> {
 /// PyTorch and Keras list a layer's scale, shift, mean and variance in that order. PyTorch's counter of batches follows
 /// them. Without a counter, a layer is known only by its first values.
 fn numbered_layer<'a>(model: &'a Base, name: &str) -> Option<Layer<'a>> {
-    let neighbour = |offset| neighbour(model, name, offset);
+    let neighbour = |offset| neighbour(model.layout(), name, offset);
     let variance = model.tensor(name)?;
     let vector = |offset| neighbour(offset).filter(|it| is_vector(it) && it.shape == variance.shape);
     let is_all = |offset, first: f64| vector(offset).is_some_and(|it| model.all(it, |value| value == first));
@@ -199,11 +230,12 @@ fn numbered_layer<'a>(model: &'a Base, name: &str) -> Option<Layer<'a>> {
 }
 
 /// The tensor whose name is this one's, with `offset` added to the number at its end.
-fn neighbour<'a>(model: &'a Base, name: &str, offset: i64) -> Option<&'a Tensor> {
+fn neighbour<'a>(layout: &'a Layout, name: &str, offset: i64) -> Option<&'a Tensor> {
     let prefix = without_number(name);
     let digits = &name[prefix.len()..];
     let (number, width) = (digits.parse::<u64>().ok()?.checked_add_signed(offset)?, digits.len());
-    model.tensor(&format!("{prefix}{number}")).or_else(|| model.tensor(&format!("{prefix}{number:0width$}")))
+    let names = [format!("{prefix}{number}"), format!("{prefix}{number:0width$}")];
+    Some(&layout.tensors()[names.iter().find_map(|name| layout.position(name))?])
 }
 
 fn without_number(name: &str) -> &str {
@@ -223,4 +255,25 @@ fn has_telling_name(tensor: &Tensor) -> bool {
     const TRAINED: [&str; 6] = ["weight", "bias", "gamma", "beta", "scale", "kernel"];
     let name = tensor.name.trim_end_matches(":0");
     tensor.statistic().is_some() || TRAINED.iter().any(|ending| name.ends_with(ending))
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{DType, Model, Tensor};
+
+    #[test]
+    fn without_notes_the_variances_are_found_in_the_lists_of_pytorch_and_keras() {
+        // A matrix, a vector or a counter.
+        for (list, variances) in
+            [("mvvvvvcmv", vec!["5"]), ("vvc", vec!["1"]), ("mvvvvvmv", vec!["5"]), ("mvvvmv", vec![])]
+        {
+            let tensors = list.chars().enumerate().map(|(number, kind)| match kind {
+                'm' => (Tensor::new(number.to_string(), [2, 2], DType::F32), vec![0; 16]),
+                'v' => (Tensor::new(number.to_string(), [2], DType::F32), vec![0; 8]),
+                _ => (Tensor::new(number.to_string(), [], DType::I64), vec![0; 8]),
+            });
+            let header = Model::from_tensors(tensors).unwrap().header().clone().with_numbered_variances();
+            assert_eq!(Vec::from_iter(header.layout().possible_variances()), variances, "{list}");
+        }
+    }
 }

@@ -66,6 +66,17 @@ impl Update {
 }
 
 impl Layout {
+    /// The names of a copy and its source, if the trainer has moved the copy in another way. The step would lose that.
+    pub fn broken_tie(&self, update: &Update) -> Option<(&str, &str)> {
+        let changes = update.changes();
+        let differs = |&(copy, source): &(usize, usize)| {
+            let peaks = [copy, source].map(|it| changes[it].peak());
+            peaks[0] > 0.0 && peaks.iter().all(|it| it.is_finite()) && changes[copy] != changes[source]
+        };
+        let (copy, source) = self.ties().find(differs)?;
+        Some((&self.tensors()[copy].name, &self.tensors()[source].name))
+    }
+
     /// Sets the update of each copy of a tied tensor to zero, before a site encodes it. The step makes a copy from its source, so its own
     /// update would only use up the clip, and show the nodes what noise the site added to either.
     pub fn drop_copies(&self, update: &mut Update) {

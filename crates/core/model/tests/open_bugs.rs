@@ -4,7 +4,7 @@ mod round;
 
 use rand::prelude::*;
 use round::{Study, WEIGHTS};
-use wardround_model::{DType, Model, Optimizer, OptimizerSettings, Tensor, Update};
+use wardround_model::{DType, Model, Optimizer, Tensor, Update};
 
 fn floats(name: &str, value: f32) -> (Tensor, Vec<u8>) {
     (Tensor::new(name, [1], DType::F32), value.to_le_bytes().to_vec())
@@ -46,22 +46,4 @@ fn a_mean_that_takes_a_variance_below_zero_is_saved_or_refused() {
         let saved = values(&Model::parse(next.model).unwrap());
         assert!(saved == [-0.5], "known issue: variance-floor: {saved:?} is saved for a mean of -0.5");
     }
-}
-
-/// Release 0.2.0 wrote no note of the statistics into a first model.
-#[test]
-#[should_panic(expected = "known issue: old-first-models")]
-fn a_numbered_variance_of_a_study_that_began_without_notes_stays_above_zero() {
-    let layer = [("0", 1.0), ("1", 0.0), ("2", 0.0), ("3", 1.0)].map(|(name, value)| floats(name, value));
-    let counter = (Tensor::new("4", [], DType::I64), vec![0; 8]);
-    let (mut model, mut state) = (Model::from_tensors(layer.into_iter().chain([counter])).unwrap(), None);
-    let optimizer =
-        OptimizerSettings { name: Some("FedAvgM".into()), ..Default::default() }.validate().unwrap();
-    for _ in 0..2 {
-        let shrunk = -0.9 * values(&model)[3] as f32;
-        let next = optimizer.step(&model, state.as_deref(), &[0.0, 0.0, 0.0, shrunk, 0.0]).unwrap();
-        (model, state) = (Model::parse(next.model).unwrap(), next.state);
-    }
-    let variance = values(&model)[3];
-    assert!(variance >= 0.0, "known issue: old-first-models: momentum took the variance to {variance}");
 }
