@@ -1,6 +1,6 @@
 # A site's absence can choose the best version
 
-**This bug is partly open.**
+**This bug is open** if the site on which the model does best leaves for good, and if a study's sites differ in nearly every round.
 
 **Who found it.** The manual said that the sites of two figures can differ, and the list of known bugs has it as K20.
 
@@ -8,19 +8,29 @@
 
 **The cause.** Every figure was compared with every other, whichever sites it came from. The sites' own figures are hidden, so a missing one cannot be filled in.
 
-**The fix so far.** A figure is passed over if its sites are only a part of those of the last figure that was compared. It then counts neither for the best version nor for the patience. After three such figures in a row, the study takes the missing sites to have left, and compares again.
+**The fix.** A figure is passed over if its sites are only a part of those of the last figure that was compared. It then counts neither for the best version nor for the patience. A first form did so three times in a row, and then compared the figures as they were.
 
-**What is left.** An absence of four rounds or more still chooses the best version, and so can a sample of sites, if the study invites only some. Blurred counts also move a small AUROC.
+[The rule](../crates/core/protocol/src/charter/panel.rs) now waits for up to twelve figures if the missing sites take turns. When a site joins, or has been missing for longer than three, it links the two series as a price index does when its basket changes: the jump counts as no gain, and is taken out of all later figures.
+That is off by the true gain of those few rounds, which is small near the best version. Figures of the best version's own sites are always compared directly.
 
-| Option that we did not build | Why not |
-|---|---|
-| Pass over figures for as long as a site in good standing is missing | A hospital that goes offline for good would freeze the best at an early version, which is worse than the bug. |
-| Compare only equal sets | With 300 of 400 sites, no set ever comes twice. |
-| Begin afresh whenever a site joins or returns | A late newcomer would make an overfitted version the best. |
-| Estimate each set's offset from the jump when the set changes | The jump also holds that round's real gain, and sets that come once give nothing. |
+We simulated each rule on 600 studies of 40 rounds, with five unequal sites unless stated. The loss falls from 0.7 and then slowly rises, and the sites' own levels have a standard deviation of 0.3.
+The table has the mean by which the chosen version's loss over all sites exceeds the true best, in thousandths.
 
-A complete cure must score the candidates again on one set of sites, in rounds of their own.
+| The sites | Release 0.4.0 | Pass over three | Link every change | Link only joining or leaving | The same, but believe a loss that rises as sites leave (chosen) |
+|---|---|---|---|---|---|
+| One is away for 4 to 14 rounds | 4.8 | 5.4 | 1.0 | 1.0 | 0.9 |
+| One joins late | 5.2 | 5.2 | 0.3 | 0.3 | 0.3 |
+| One leaves for good | 4.8 | 5.3 | 0.7 | 0.7 | 2.7 |
+| One leaves because the model is spoiled | 0 | 0 | 475 | 475 | 0 |
+| Each drops out of 10% of rounds | 14.4 | 5.7 | 2.7 | 1.9 | 1.9 |
+| The same with twelve sites | 12.5 | 12.9 | 7.7 | 7.0 | 6.6 |
+| Twelve sites, and 25% | 15.4 | 16.3 | 29.2 | 17.3 | 17.0 |
+| Three are invited at random | 8.0 | 8.0 | 20.2 | 8.0 | 8.0 |
+| 300 of 400 are invited (100 studies) | 4.6 | 4.6 | 4.6 | 4.6 | 4.6 |
 
-**The tests.** `a_round_that_lacks_a_site_neither_chooses_the_best_version_nor_uses_up_the_patience` in the `ledger` suite, and `a_long_absence_of_one_site_does_not_choose_the_best_version`, which is expected to fail.
+**What is left.** No rule on these figures is always right. Two studies can have the very same figures, and differ only in the loss that an absent site would have had, so that their best versions differ.
+Scoring the old best version again on today's sites would tell them apart. But its two figures would then differ by one site, and [give that site's own](bug-figures-of-one-model.md). Blurred counts also move a small AUROC.
 
-**The cost.** A version whose round lacked a site cannot be the best, even if it truly is. A study with dropouts may train for more rounds before its patience runs out.
+**The tests** are `a_round_that_lacks_a_site_neither_chooses_the_best_version_nor_uses_up_the_patience` in the `ledger` suite, and the four that follow it. The last is the expected failure.
+
+**The cost.** A version whose round lacked a site cannot be the best, even if it truly is. A study with dropouts may train for more rounds before its patience runs out. If a model gets much worse in the very round in which a site joins, that is taken for the site's doing.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::Name;
 use wardround_model::Metrics;
 use wardround_protocol::release::Format;
-use wardround_protocol::{Best, BestRule, Charter, Panel, Patience};
+use wardround_protocol::{Best, BestRule, Charter, Panel, Patience, Ranked};
 
 use crate::format_8::Since9;
 use crate::import;
@@ -13,14 +13,14 @@ use crate::shown_figures::ShownFigures;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Scores {
     latest: Option<Metrics>,
-    /// Each version that was the best in its time, with its figure. Going back can make an earlier one the best again.
+    /// Each version that was the best in its time, with its score. Going back can make an earlier one the best again.
     bests: Vec<(u64, f64)>,
     patience: Patience,
     /// The last version that a scoring round has evaluated.
     scored: Option<u64>,
     pub shown: Since9<ShownFigures>,
     /// Every figure with its version, so that the best of those that are kept can be found when a study goes back.
-    figures: Since9<Vec<(u64, f64)>>,
+    figures: Since9<Vec<(u64, Ranked)>>,
     panel: Since9<Panel>,
 }
 
@@ -52,7 +52,9 @@ impl Scores {
     }
 
     pub fn best(&self, charter: &Charter) -> Option<Best> {
-        let (rule, &(version, value)) = charter.best.as_ref().zip(self.bests.last())?;
+        let (rule, &(version, score)) = charter.best.as_ref().zip(self.bests.last())?;
+        let ranked = self.figures.iter().rfind(|(it, ranked)| *it == version && ranked.score == score);
+        let value = ranked.map_or(score, |(_, ranked)| ranked.figure);
         Some(Best { version, metric: rule.metric.clone(), site: rule.site.clone(), value })
     }
 
@@ -103,6 +105,7 @@ impl Scores {
         }
         figures.retain(|&(it, _)| it <= version && !is_deleted(it));
         (self.bests, self.figures, self.panel) = (bests, figures, panel);
+        self.panel.go_back();
         if let Some(rule) = charter.best.as_ref().filter(|_| is_best_lost && !format.is_8()) {
             self.rank_again(rule);
         }
@@ -111,7 +114,8 @@ impl Scores {
     /// Finds the best among the versions that are kept. Format 8 remembered only the former bests, and those alone could make
     /// the untrained model the best. So they count only beside later figures.
     fn rank_again(&mut self, rule: &BestRule) {
-        let mut all = [std::mem::take(&mut self.bests), self.figures.to_vec()].concat();
+        let mut all = std::mem::take(&mut self.bests);
+        all.extend(self.figures.iter().map(|(version, ranked)| (*version, ranked.score)));
         all.sort_by_key(|&(version, _)| version);
         if !self.figures.is_empty() {
             all.into_iter().for_each(|(version, figure)| self.compare(version, figure, rule));
@@ -125,17 +129,20 @@ impl Scores {
     }
 
     /// Returns the version's figure, if it has one.
-    fn rank(&mut self, evaluation: Evaluation, charter: &Charter, format: Format) -> Option<f64> {
+    fn rank(&mut self, evaluation: Evaluation, charter: &Charter, format: Format) -> Option<Ranked> {
         let Evaluation { version, metrics, sites } = evaluation;
         self.remember_format_8();
         let is_again = self.has_scored(version);
         self.shown.note(version, metrics.as_ref(), is_again);
         self.latest = metrics;
         let (rule, metrics) = charter.best.as_ref().zip(self.latest.as_ref())?;
-        let figure =
-            if format.is_8() { rule.figure(metrics) } else { self.panel.figure(charter, metrics, sites) }?;
+        let figure = if format.is_8() {
+            rule.figure(metrics).map(Ranked::as_shown)
+        } else {
+            self.panel.rank(charter, metrics, sites)
+        }?;
         self.figures.push((version, figure));
-        self.compare(version, figure, rule);
+        self.compare(version, figure.score, rule);
         Some(figure)
     }
 

@@ -160,14 +160,34 @@ fn a_round_that_lacks_a_site_neither_chooses_the_best_version_nor_uses_up_the_pa
 }
 
 #[test]
-#[should_panic(expected = "known issue: best-of-other-sites")]
 fn a_long_absence_of_one_site_does_not_choose_the_best_version() {
-    let mut rig = under_rule(Rig::signed, None, 100);
-    for (sites, figure) in [(5, 5.0), (4, 1.0), (4, 1.0), (4, 1.0), (4, 1.0), (5, 2.0)] {
-        rig.seal_with(0..sites);
-        save(&mut rig, Some(loss(figure)));
-    }
-    assert!(best(&rig) == 5, "known issue: best-of-other-sites: version {} is the best", best(&rig));
+    let rig = after_figures(None, &[(5, 5.0), (4, 1.0), (4, 1.0), (4, 1.0), (4, 1.0), (5, 2.0)]);
+    assert_eq!(study(&rig).best().map(|it| (it.version, it.value)), Some((5, 2.0)));
+    let overfitting =
+        [(5, 5.0), (5, 4.0), (5, 4.1), (4, 1.2), (4, 1.3), (4, 1.4), (4, 1.5), (4, 1.6), (5, 4.7)];
+    assert_eq!(best(&after_figures(None, &overfitting)), 1);
+}
+
+#[test]
+fn a_site_that_joins_late_neither_chooses_the_best_version_nor_uses_up_the_patience() {
+    let rig = after_figures(Some(2), &[(4, 2.0), (4, 1.5), (5, 4.0), (5, 3.5), (5, 3.0), (5, 3.1)]);
+    assert_eq!(study(&rig).best().map(|it| (it.version, it.value)), Some((4, 3.0)));
+    assert!(!study(&rig).has_patience_run_out());
+    assert_eq!(best(&after_figures(None, &[(4, 2.0), (4, 1.5), (4, 1.6), (5, 0.7), (5, 0.8)])), 1);
+}
+
+#[test]
+fn a_spoiled_version_on_which_a_site_fails_is_not_the_best() {
+    let spoiled =
+        [(5, 2.0), (5, 1.0), (4, 50.0), (4, 48.0), (4, 46.0), (4, 44.0), (4, 42.0), (5, 40.0), (5, 38.0)];
+    assert_eq!(best(&after_figures(None, &spoiled)), 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue: best-of-other-sites")]
+fn the_best_version_does_not_stay_behind_when_the_easiest_site_leaves_for_good() {
+    let rig = after_figures(None, &[(5, 2.0), (5, 1.9), (4, 2.8), (4, 2.7), (4, 2.6), (4, 2.5), (4, 2.4)]);
+    assert!(best(&rig) == 6, "known issue: best-of-other-sites: version {} is the best", best(&rig));
 }
 
 #[test]
@@ -182,6 +202,17 @@ fn a_target_that_the_last_round_reaches_does_not_hold_up_the_scoring() {
 
 fn with_patience(rounds: u64) -> Rig {
     under_rule(Rig::signed, Some(2), rounds)
+}
+
+/// Each round counts so many sites, which report this loss.
+fn after_figures(patience: Option<u32>, rounds: &[(usize, f64)]) -> Rig {
+    let mut rig = under_rule(Rig::signed, patience, 100);
+    for &(sites, figure) in rounds {
+        rig.seal_with(0..sites);
+        open_sum(&mut rig);
+        rig.order(Decision::Save(edited(rig.numbered_version(), |it| it.metrics = Some(loss(figure)))));
+    }
+    rig
 }
 
 type Edit = Box<dyn FnOnce(&mut Charter)>;

@@ -1,7 +1,5 @@
 //! The signed rule that says which version is the best, and when a study has waited long enough for a better one.
 
-use std::collections::BTreeSet;
-
 use serde::{Deserialize, Serialize};
 use wardround_identity::Name;
 use wardround_model::{MetricKind, Metrics, SiteMetrics, short_figure};
@@ -40,6 +38,17 @@ pub struct Best {
     pub value: f64,
 }
 
+/// A version's figure that counts.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Ranked {
+    /// As the audit log shows it.
+    pub figure: f64,
+    /// What versions are compared by. It is the figure without the jumps at which sites came or went.
+    pub score: f64,
+    /// Whether this figure has such a jump. It then says nothing about progress, and uses up no patience.
+    pub has_jumped: bool,
+}
+
 /// How long a study has waited for a better figure.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Patience {
@@ -47,17 +56,6 @@ pub struct Patience {
     to_beat: Option<f64>,
     /// How many figures have come since.
     waited: u32,
-}
-
-/// The sites whose pooled figures a study compares.
-///
-/// A round that lacks the site on which the model does worst would otherwise look like a great improvement.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Panel {
-    /// Those of the last figure that was compared.
-    sites: BTreeSet<Name>,
-    /// How many figures have been passed over since.
-    passed_over: u32,
 }
 
 /// Why a charter's terms for scoring and choosing versions cannot be kept.
@@ -104,33 +102,19 @@ impl BestRule {
     }
 }
 
-impl Panel {
-    /// After so many figures in a row without some sites, the study takes those to have left.
-    pub const MOST_PASSED_OVER: u32 = 3;
-
-    /// The [figure](BestRule::figure) of a round that has counted these sites, unless they are only a part of the last one's.
-    pub fn figure(&mut self, charter: &Charter, metrics: &Metrics, sites: &[Name]) -> Option<f64> {
-        let rule = charter.best.as_ref()?;
-        let figure = rule.figure(metrics)?;
-        // A site whose own figures are shown is in no pooled one.
-        let sites =
-            BTreeSet::from_iter(sites.iter().filter(|it| !charter.shown_sites.contains(*it)).cloned());
-        let is_a_part = sites.len() < self.sites.len() && sites.is_subset(&self.sites);
-        if rule.site.is_none() && is_a_part && self.passed_over < Self::MOST_PASSED_OVER {
-            self.passed_over += 1;
-            return None;
-        }
-        *self = Self { sites, passed_over: 0 };
-        Some(figure)
+impl Ranked {
+    /// For a figure that is compared as it is.
+    pub fn as_shown(figure: f64) -> Self {
+        Self { figure, score: figure, has_jumped: false }
     }
 }
 
 impl Patience {
     /// Takes the figure of a round that has saved a version.
-    pub fn note(&mut self, rule: &BestRule, figure: f64) {
-        if self.to_beat.is_none_or(|to_beat| rule.gain(figure, to_beat) > rule.min_delta) {
-            *self = Self { to_beat: Some(figure), waited: 0 };
-        } else {
+    pub fn note(&mut self, rule: &BestRule, ranked: Ranked) {
+        if self.to_beat.is_none_or(|to_beat| rule.gain(ranked.score, to_beat) > rule.min_delta) {
+            *self = Self { to_beat: Some(ranked.score), waited: 0 };
+        } else if !ranked.has_jumped {
             self.waited = self.waited.saturating_add(1);
         }
     }

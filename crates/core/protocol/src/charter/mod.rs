@@ -5,6 +5,7 @@
 mod best;
 mod encoding;
 mod old;
+mod panel;
 mod round_limits;
 mod shown_sites;
 pub(crate) mod sums;
@@ -22,8 +23,9 @@ use wardround_model::{
 use wardround_plan::{ClipNorm, Terms};
 use wardround_privacy::{BadPrivacy, Privacy};
 
-pub use self::best::{BadBest, Best, BestRule, Mode, Panel, Patience};
+pub use self::best::{BadBest, Best, BestRule, Mode, Patience, Ranked};
 pub use self::old::OldCharter;
+pub use self::panel::Panel;
 pub use self::round_limits::RoundLimits;
 pub use self::shown_sites::{BadShownSites, MetricSlot};
 use crate::{FirstModel, Hyperparameters, Members, ModelUse, Risk, Series};

@@ -9,8 +9,8 @@ use wardround_plan::RepeatCause;
 use wardround_protocol::numbering::{step_of, version_after_restore};
 use wardround_protocol::release::Format;
 use wardround_protocol::{
-    AbortReason, CapPermit, Charter, Conviction, Event, Line, Panel, Patience, PrivacySpent, Restoration,
-    Retention, RetryWaiver, Settings, Upload,
+    AbortReason, CapPermit, Charter, Conviction, Event, Line, Panel, Patience, PrivacySpent, Ranked,
+    Restoration, Retention, RetryWaiver, Settings, Upload,
 };
 
 use super::flaw::{Flaw, ensure};
@@ -293,9 +293,13 @@ impl Study {
     }
 
     /// The figure by which the round that has counted these sites is compared with others, if it has one.
-    fn figure(&mut self, metrics: Option<Metrics>, sites: &[Name], format: Format) -> Option<f64> {
+    fn figure(&mut self, metrics: Option<Metrics>, sites: &[Name], format: Format) -> Option<Ranked> {
         let (rule, metrics) = self.charter.best.as_ref().zip(metrics)?;
-        if format.is_8() { rule.figure(&metrics) } else { self.panel.figure(&self.charter, &metrics, sites) }
+        if format.is_8() {
+            rule.figure(&metrics).map(Ranked::as_shown)
+        } else {
+            self.panel.rank(&self.charter, &metrics, sites)
+        }
     }
 
     fn may_delete(&self, from: u64, before: u64, format: Format) -> bool {
@@ -360,6 +364,7 @@ impl Study {
         ensure(self.models.get(&from_version) == Some(&hash), Flaw::NeverSaved(hash))?;
         self.models.insert(version, hash);
         self.retries.restore(version, from_version);
+        self.panel.go_back();
         self.patience = Patience::default();
         Ok(())
     }

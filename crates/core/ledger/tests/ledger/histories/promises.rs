@@ -10,7 +10,7 @@ use wardround_ledger::{Command, Decision, Entry, Ledger, Study};
 use wardround_model::Metrics;
 use wardround_plan::{ClipNorm, Clipping};
 use wardround_protocol::numbering::step_of;
-use wardround_protocol::{AllianceEvent, BACKUP_LEASE, Event, Line, Mode, Operation, Retention};
+use wardround_protocol::{AllianceEvent, BACKUP_LEASE, Event, Line, Mode, Operation, Panel, Retention};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
@@ -113,8 +113,7 @@ struct Keeping {
 #[derive(Clone, Default)]
 struct Ranking {
     figures: Vec<(u64, f64)>,
-    panel: BTreeSet<Name>,
-    passed_over: u32,
+    panel: Panel,
     to_beat: Option<f64>,
     misses: u32,
 }
@@ -221,6 +220,7 @@ impl Promises {
             }
             Event::Restored { version, from_version, .. } => {
                 self.copy(*from_version, *version);
+                self.ranking.panel.go_back();
                 self.ranking
                     .figures
                     .retain(|(version, _)| version <= from_version && !self.versions[version].is_deleted);
@@ -349,30 +349,25 @@ impl Keeping {
 }
 
 impl Ranking {
-    /// Returns the figure, unless it is passed over because it lacks some of the last one's sites.
+    /// Returns the score and whether it has jumped, unless the figure is passed over.
     fn rank(
         &mut self,
         version: u64,
         metrics: &Option<Metrics>,
         sites: &[Name],
         study: &Study,
-    ) -> Option<f64> {
-        let (rule, loss) = study.charter.body.best.as_ref().zip(metrics.as_ref()?.loss)?;
-        let sites = BTreeSet::from_iter(sites.iter().cloned());
-        if sites != self.panel && sites.is_subset(&self.panel) && self.passed_over < 3 {
-            self.passed_over += 1;
-            return None;
-        }
-        (self.panel, self.passed_over) = (sites, 0);
-        let figure = if rule.mode == Mode::Min { loss } else { -loss };
-        self.figures.push((version, figure));
-        Some(figure)
+    ) -> Option<(f64, bool)> {
+        let (rule, metrics) = study.charter.body.best.as_ref().zip(metrics.as_ref())?;
+        let ranked = self.panel.rank(&study.charter.body, metrics, sites)?;
+        let score = if rule.mode == Mode::Min { ranked.score } else { -ranked.score };
+        self.figures.push((version, score));
+        Some((score, ranked.has_jumped))
     }
 
-    fn try_patience(&mut self, figure: f64) {
-        self.misses += 1;
-        if self.to_beat.is_none_or(|to_beat| figure < to_beat) {
-            (self.to_beat, self.misses) = (Some(figure), 0);
+    fn try_patience(&mut self, (score, has_jumped): (f64, bool)) {
+        self.misses += u32::from(!has_jumped);
+        if self.to_beat.is_none_or(|to_beat| score < to_beat) {
+            (self.to_beat, self.misses) = (Some(score), 0);
         }
     }
 }
