@@ -14,4 +14,4 @@ A study of 0.4.0 lacks that sum, and gets only the first fix.
 
 **The tests** are in `test_algorithm_studies.py`.
 
-**The cost.** Two aborted rounds in a row, for any reason, make the next version a step of nothing. Running studies begin their controls afresh once at the upgrade.
+**The cost.** Two aborted rounds in a row, for any reason, can make the next version a step of nothing. Running studies begin their controls afresh once at the upgrade.

@@ -1,13 +1,16 @@
 """The ready-made algorithms beside what operators do: going back, and starting a second study."""
 
+import json
+
 import numpy as np
 import pytest
 
 import wardround
 from alliance import SITES, SMALLEST_STUDY
+from cluster import TIMEOUT_S
 from known_issue import known_issue, promise
 from pooled import run
-from wardround.algorithms import regression, scaffold, table_one
+from wardround.algorithms import regression, scaffold, table_one, trees
 
 OPTIMA = np.random.default_rng(0).normal(size=(3, 32))
 CURVATURES = np.random.default_rng(1).uniform(0.5, 2, (3, 32))
@@ -28,7 +31,7 @@ for task in wardround.connect(samples=100):
 
 @pytest.mark.parametrize(
     "names",
-    [("control", "control_change", "control_round"), ("control", "control_change")],
+    [("control", "control_change", "control_round", "contributors"), ("control", "control_change")],
     ids=["today's terms", "those of 0.4.0"],
 )
 def test_scaffold_reaches_the_optimum_after_going_back_and_after_a_control_is_damaged(mishaps, names):
@@ -47,6 +50,35 @@ def test_scaffold_reaches_the_optimum_after_going_back_and_after_a_control_is_da
     mishaps.advance(16)
     mishaps.operate("model get --out last.safetensors")
     found = wardround.load_model(mishaps.folder / "last.safetensors")["w"]
+    np.testing.assert_allclose(found, np.average(OPTIMA, axis=0, weights=CURVATURES), atol=2e-3)
+
+
+def test_scaffold_goes_on_if_its_step_of_zeros_is_refused(mishaps):
+    mishaps.write("train.py", SCAFFOLD)
+    terms = scaffold.terms(32, 3) | {"accepted_risks": ["changing_sites"]}
+    mishaps.begin(parameters=32, max_abs_update=10.0, clip_norm="none", **terms)
+    mishaps.advance(5)
+    sign = "charter.json --root root --out"
+    mishaps.run(f"study sign-restore {sign} back.json --from-version 2 --at-version 5")
+    mishaps.run(f"study sign-waiver {sign} same.json --at-version 6 --same-sites")
+    mishaps.operate("study restore back.json --waiver same.json")
+    mishaps.advance(3)
+
+
+def test_scaffold_reaches_the_optimum_beside_a_site_that_only_scores():
+    lines = """
+for task in wardround.connect(samples=1) if site == 3 else ():
+    task.add({name: np.zeros(it["shape"]) for name, it in task.sums.items()})
+    task.submit()
+if site < 3:
+    import os
+    os.environ["SITE"] = "abc"[site]
+    os.chdir(sys.argv[1])
+    exec(data.replace("str(site)", "f'controls-{site}'"))
+"""
+    keys = {"model": {"w": np.zeros(32)}, "max_abs_update": 10, "max_samples": 100, "rounds": 20}
+    keys |= {"clip_norm": "none", "disclosure": {"shown_sites": ["site-3"]}}
+    found = run(lines, [SCAFFOLD] * 4, keys | scaffold.terms(32, 4)).model["w"]
     np.testing.assert_allclose(found, np.average(OPTIMA, axis=0, weights=CURVATURES), atol=2e-3)
 
 
@@ -111,3 +143,37 @@ def test_a_named_sum_does_not_show_a_count_below_the_least_cell():
     keys = {"train": False, "rounds": 1, "sums": {"deaths": {"limit": 100}}, "disclosure": {"least_cell": 5}}
     deaths = run(lines, [0, 1, 0], keys).pooled["deaths"]
     promise(deaths != 1, "every reader sees that one patient died")
+
+
+BOOST = """
+import os, numpy as np
+from wardround.algorithms import trees
+random = np.random.default_rng(ord(os.environ["SITE"]))
+x = random.normal(size=(1000, 5))
+trees.boost(x, (random.random(1000) < 1 / (1 + np.exp(-2 * x[:, 0]))) * 1)
+"""
+
+
+def test_a_finished_forest_has_all_its_trees_after_going_back(mishaps):
+    terms = trees.terms(5, trees=2, depth=3)
+    wardround.write_study(SMALLEST_STUDY | terms, mishaps.folder)
+    mishaps.write("train.py", BOOST)
+    mishaps.start_nodes()
+    mishaps.enrol_sites(SITES)
+    mishaps.run("study sign study.toml --root root --out charter.json")
+    mishaps.operate("study start study.toml --charter charter.json")
+    reached = mishaps.allow(terms["rounds"] - 3)
+    mishaps.start_agents(*SITES)
+    mishaps.wait_for_version(reached)
+    sign = "charter.json --root root --out"
+    mishaps.run(f"study sign-restore {sign} back.json --from-version {reached - 4} --at-version {reached}")
+    mishaps.run(f"study sign-waiver {sign} same.json --at-version {reached + 1} --same-sites")
+    mishaps.operate("study restore back.json --waiver same.json")
+    mishaps.operate("study resume")
+    for site in SITES:
+        assert mishaps.processes[site].wait(TIMEOUT_S) == 0, mishaps.log(site)
+    mishaps.operate("model get --out last.safetensors")
+    exported = mishaps.folder / "forest.json"
+    trees.save_for_xgboost(wardround.load_model(mishaps.folder / "last.safetensors"), exported)
+    count = len(json.loads(exported.read_text())["learner"]["gradient_booster"]["model"]["trees"])
+    assert count == 2

@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 import wardround
 
-from . import _wide
+from . import _contributors, _wide
 from ._columns import label, names_in
 
 Floats = NDArray[np.float64]
@@ -39,6 +39,7 @@ def sums(columns: int) -> dict[str, Any]:
         "gains": _wide.terms(len(_FRACTIONS)),
         # Where the last step began, and the Hessian's first diagonal. Each site passes on the same values.
         "passed_on": _wide.terms(2, columns),
+        **_contributors.sums(),
     }
 
 
@@ -73,6 +74,7 @@ def advance(
         )
     else:
         task.add(score=score, hessian=hessian)
+    _contributors.join(task)
     task.submit({"beta": beta}, partial=True)
 
 
@@ -102,7 +104,7 @@ class Totals:
         score, gains = _wide.joined(pooled["score"]), _wide.joined(pooled["gains"])
         hessian, upper = np.zeros((len(score), len(score))), np.triu_indices(len(score))
         hessian[upper] = hessian.T[upper] = _wide.joined(pooled["hessian"])
-        start, diagonal = _wide.joined(pooled["passed_on"]) / pooled.sites
+        start, diagonal = _wide.joined(pooled["passed_on"]) / _contributors.count(pooled)
         error = pooled.sites * _wide.RESOLUTION
         return Totals(score, hessian, error, error, gains, start, diagonal, names, True)
 

@@ -24,6 +24,8 @@ import wardround
 from wardround._records import to_floats
 from wardround._writing import Kind, replacing
 
+from . import _contributors
+
 Floats = NDArray[np.float64]
 
 log = logging.getLogger("wardround")
@@ -36,7 +38,8 @@ _ROUNDS = 10**6
 def terms(parameters: int, sites: int, limit: float = 1e9) -> dict[str, Any]:
     """The study's keys. `limit` bounds each element of the gradient, summed over all sites' records."""
     array = {"shape": [parameters + 1 + sites], "limit": limit}
-    return {"sums": {"control": array, "control_change": array, "control_round": {"limit": _ROUNDS}}}
+    sums = {"control": array, "control_change": array, "control_round": {"limit": _ROUNDS}}
+    return {"sums": sums | _contributors.sums()}
 
 
 def correction(
@@ -70,10 +73,12 @@ def correction(
     else:
         change[:notes], change[notes + site] = new - old, new_note - note
     task.add(control=total, control_change=change)
+    _contributors.join(task)
 
-    if _aborted_rounds(task) >= 2:
+    if (aborted := _aborted_rounds(task)) >= 2 and aborted % 2 == 0:
         # At the optimum, rounding moves only some sites' weights, and such a round is aborted each time.
-        # A round in which nobody moves is saved.
+        # A round in which nobody moves is saved. But the aborts may have another cause, and a step of zeros
+        # may itself be refused, so the two kinds of attempt take turns.
         return -slope
     own = old if note and old is not None else new
     shared = total[:notes] if total[notes - 1] else own
@@ -82,11 +87,15 @@ def correction(
 
 def _total(pooled: wardround.Pooled, notes: int) -> Floats:
     # Every site has passed on the same total.
-    total = pooled["control"] / pooled.sites + pooled["control_change"]
+    sites = _contributors.count(pooled)
+    total = pooled["control"] / sites + pooled["control_change"]
     if (total[notes:] < 0).any():
         return np.zeros_like(total)
-    if np.count_nonzero(total[notes:]) < pooled.sites:
-        raise ValueError("two sites have passed the same `site`; give each its own number, in a new study")
+    if np.count_nonzero(total[notes:]) < sites:
+        raise ValueError(
+            "two sites have passed the same `site`, or a site only scores in a study with the terms of "
+            "release 0.4.0; sign a new study, and give each site its own number"
+        )
     return total
 
 
@@ -97,7 +106,8 @@ def _aborted_rounds(task: wardround.Task) -> int:
     task.add(control_round=task.round % _ROUNDS)
     if not task.pooled:
         return 0
-    return (task.round - 1 - round(float(task.pooled["control_round"]) / task.pooled.sites)) % _ROUNDS
+    last_saved = round(float(task.pooled["control_round"]) / _contributors.count(task.pooled))
+    return (task.round - 1 - last_saved) % _ROUNDS
 
 
 def _new_note(task: wardround.Task, limit: float, unlike: int) -> int:

@@ -36,6 +36,8 @@ def terms(columns: Mapping[str, Mapping[str, Any]]) -> dict[str, Any]:
     return {
         "model": {"digits": np.zeros((*sought, _DIGITS), np.int8), "found": np.zeros(1, np.int8), **names},
         "rounds": _DIGITS + _SPARE_ROUNDS,
+        # The study uses this room only to repeat the steps that going back has undone.
+        "max_rounds": 4 * (_DIGITS + _SPARE_ROUNDS),
         "max_abs_update": {"default": 1, "digits": _BASE, "found": 1},
         "max_samples": 1,
         "clip_norm": "none",

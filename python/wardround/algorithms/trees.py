@@ -59,8 +59,11 @@ def terms(
     total_bins = max(total_bins, math.ceil(count * sought / nodes_per_round))
     rounds_for_bins = _bins.rounds_needed(sought, 2 * nodes_per_round * total_bins // (count * sought))
     rounds_per_tree = sum(math.ceil(2**level / nodes_per_round) for level in range(depth))
+    rounds = rounds_for_bins + trees * rounds_per_tree + 2
     return _forest.terms(count, names, trees, depth, sought, rounds_for_bins) | {
-        "rounds": rounds_for_bins + trees * rounds_per_tree + 2,
+        "rounds": rounds,
+        # The study uses this room only to repeat the steps that going back has undone.
+        "max_rounds": 4 * rounds,
         "max_samples": 1,
         "clip_norm": "none",
         "settings": {

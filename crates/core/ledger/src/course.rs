@@ -23,6 +23,8 @@ pub(crate) struct Course {
     is_finished: bool,
     /// Every version that has reached a target. The operator has had to resume the study after each.
     at_target: Since9<BTreeSet<u64>>,
+    /// How many versions do not count against `rounds`, since going back has undone them.
+    undone: Since9<u64>,
 }
 
 impl Course {
@@ -34,6 +36,7 @@ impl Course {
             target_reached_by: None,
             is_finished: false,
             at_target: Since9::default(),
+            undone: Since9::default(),
         }
     }
 
@@ -62,6 +65,19 @@ impl Course {
     /// The settings that a new round would have. An amendment takes effect only between rounds.
     pub fn next_settings(&self) -> &Settings {
         self.amendment.as_ref().unwrap_or(&self.settings)
+    }
+
+    /// The number of the last version, if a study that has got to `newest` is to make so many `rounds`.
+    pub fn last_version(&self, newest: Version, rounds: u64, max_rounds: u64) -> u64 {
+        let versions = rounds + max_rounds.saturating_sub(rounds).min(*self.undone);
+        match newest.number - newest.step() {
+            0 => versions,
+            first => first + versions.min(LAST_STEP_AFTER_A_RESTORE),
+        }
+    }
+
+    pub fn set_undone(&mut self, versions: u64) {
+        *self.undone = versions;
     }
 
     pub fn time_box(&self) -> Duration {
@@ -148,14 +164,6 @@ impl Course {
         if !std::mem::replace(&mut self.is_finished, true) {
             audit.record(Event::StudyFinished { version: newest.number });
         }
-    }
-}
-
-/// The number of the last version, if a study that has got to `newest` is to make this many in all.
-pub(crate) fn last_version(newest: Version, rounds: u64) -> u64 {
-    match newest.number - newest.step() {
-        0 => rounds,
-        first => first + rounds.min(LAST_STEP_AFTER_A_RESTORE),
     }
 }
 

@@ -7,7 +7,6 @@ use wardround_protocol::{AbortReason, Event, Restoration, RetryWaiver, Settings,
 
 use super::Study;
 use crate::audit::Audit;
-use crate::course::last_version;
 use crate::nodes::Nodes;
 use crate::shared::Shared;
 use crate::{BootId, Outcome, Rejection};
@@ -16,9 +15,7 @@ impl Study {
     /// The model that this act would have the study train on, unless it trains on that one already.
     pub fn model_taken_up_by(&self, act: &Steering) -> Option<Digest> {
         let version = match act {
-            Steering::Amend(settings)
-                if self.newest().number < last_version(self.newest(), settings.rounds) =>
-            {
+            Steering::Amend(settings) if self.newest().number < self.last_version_with(settings) => {
                 self.newest()
             }
             Steering::Restore(restoration) => self.version(restoration.body.from_version)?,
@@ -125,7 +122,7 @@ impl Study {
             return Err(Rejection::Deleted(self.newest().number));
         }
         // A study that was stopped early may go on.
-        if self.is_finished() && self.newest().number >= last_version(self.newest(), settings.rounds) {
+        if self.is_finished() && self.newest().number >= self.last_version_with(&settings) {
             return Err(Rejection::Finished);
         }
         settings.check_amendment(self.settings(), &self.charter.body).map_err(Rejection::InvalidStudy)?;
@@ -234,6 +231,7 @@ impl Study {
             format,
         );
         self.versions.go_back_to(earlier);
+        self.make_up_for_undone_versions(format);
         self.rounds.forget_attempts();
     }
 }

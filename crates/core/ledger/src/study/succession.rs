@@ -117,6 +117,7 @@ impl Study {
         let Some(number) = version_after_restore(newest.number, restored_at) else { return };
         audit.record(Event::VersionsLost { after: newest.number, version: number });
         self.versions.renumber_newest(number);
+        self.make_up_for_undone_versions(audit.format);
         self.opened_sums.note_renumbered();
     }
 }

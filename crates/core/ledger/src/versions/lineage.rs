@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::Name;
+use wardround_protocol::numbering::step_of;
 use wardround_protocol::{Return, Spoiled};
 
 use crate::import;
@@ -37,6 +38,16 @@ impl Lineage {
 
     pub fn returns(&self) -> &[Return] {
         &self.returns
+    }
+
+    /// How many steps up to this version were copies, or were given up by going back.
+    pub fn undone_before(&self, mut version: u64) -> u64 {
+        let mut undone = 0;
+        while let Some(copy) = self.returns.iter().rfind(|copy| copy.version <= version) {
+            undone += step_of(copy.version).saturating_sub(step_of(copy.from_version));
+            version = copy.from_version;
+        }
+        undone
     }
 
     /// Set if this version is spoiled, or was built on one that is. No round may then start on it until an operator has

@@ -128,6 +128,11 @@ impl Versions {
         self.drop_working_files();
     }
 
+    /// How many of the study's steps have not led to the newest model.
+    pub(crate) fn undone(&self) -> u64 {
+        self.lineage.undone_before(self.newest().number)
+    }
+
     /// Lists the newest model again, under a higher number.
     pub(crate) fn renumber_newest(&mut self, number: u64) {
         self.add_copy(self.newest(), number);

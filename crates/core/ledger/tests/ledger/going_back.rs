@@ -5,7 +5,7 @@ use std::ops::Range;
 use wardround_fixtures::CurrentStudy;
 use wardround_ledger::Decision;
 use wardround_model::Metrics;
-use wardround_protocol::{BestRule, Mode, Operation, RetryWait, Steering};
+use wardround_protocol::{BestRule, Mode, Operation, RetryWait, Settings, Steering};
 
 use crate::choosing::loss;
 use crate::deletion::retain;
@@ -27,6 +27,26 @@ fn a_study_of_sums_that_repeats_the_step_at_which_a_site_left_needs_a_waiver_for
         save(&mut rig, 0..4, None);
         restore(&mut rig, 1);
         rig.steer(Steering::AllowRetry(rig.waiver(&[])));
+    }
+}
+
+#[test]
+fn a_study_of_sums_makes_up_for_undone_versions_as_far_as_its_charter_allows() {
+    for has_sums in [true, false] {
+        let mut rig = long_study(4, 4, |charter| {
+            let sums = serde_json::from_str(r#"{"patients": {"limit": 1000.0, "shape": []}}"#).unwrap();
+            charter.sums = if has_sums { sums } else { Default::default() };
+        });
+        let study = rig.ledger.study().unwrap();
+        let (rounds, settings) = (study.charter.body.max_rounds - 6, study.settings().clone());
+        rig.steer(Steering::Amend(Settings { rounds, ..settings }));
+        // Versions 3, 6 and 9 are the copies. The second builds on the first, and the third gives up both.
+        for (from_version, extra) in [(1, 2), (4, 4), (2, 6)] {
+            (0..2).for_each(|_| save(&mut rig, 0..4, None));
+            restore(&mut rig, from_version);
+            rig.steer(Steering::AllowRetry(rig.waiver(&[])));
+            assert_eq!(rig.ledger.study().unwrap().last_version(), rounds + if has_sums { extra } else { 0 });
+        }
     }
 }
 
