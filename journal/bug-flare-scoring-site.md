@@ -1,11 +1,13 @@
-# A FLARE site that only scores never has a figure
+# A FLARE site that only scores never had a figure
 
-**This bug is open.** An independent test of the fixes found it (QC5).
+**Who found it.** An independent test of the fixes (QC5).
 
-**How it shows.** A shown site that only scores must run with `--samples 1`. Its loss is then hidden or absent in every round, and its log does not say why. If `best.site` names it, the study finishes with no best version.
+**How it showed.** A shown site that only scores must run with `--samples 1`. Its loss was then hidden in every round, and its log did not say why. If `best.site` named it, the study finished with no best version.
 
-**The cause.** The connector in `flare.py` passes `samples` as the number of evaluated records, so the loss counts as that of one record.
+**The cause.** The connector passed `samples` as the number of evaluated records, so the loss counted as that of one record.
 
-**What is left to try.** The connector needs a way to learn the number of records apart from the weight. No fix has been tried.
+**The fix.** FLARE's messages have no such number, and a guess could show the figure of a few patients. So the site states it with `--records`. If a site with one sample reports figures and hands the weights back unchanged, but has not stated it, its trainer fails and names that option.
 
-**The test** is `test_a_flare_site_that_only_scores_has_a_figure` in [`test_open_clients.py`](../python/tests/test_open_clients.py), which is expected to fail. It passes if the site declares 300 samples and trains.
+**The tests** are in [`test_flare_scoring.py`](../python/tests/test_flare_scoring.py).
+
+**The cost.** Such a site sits rounds out until it has the option.

@@ -19,6 +19,7 @@ import sys
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
+import numpy as np
 import nvflare.client.api
 from nvflare.client import FLModel, ParamsType
 from nvflare.client.api_spec import CLIENT_API_KEY
@@ -28,7 +29,7 @@ from nvflare.fuel.data_event.data_bus import DataBus
 from ._connect import connect
 from ._link import has_agent
 from ._task import Task
-from ._tensors import to_array
+from ._tensors import to_array, widen
 from ._turns import nameless_file
 
 __all__ = ["UnsupportedError", "run"]
@@ -43,6 +44,7 @@ def run(
     arguments: Sequence[str] = (),
     *,
     samples: int,
+    records: int | None = None,
     site_name: str = "site-1",
     params: str | None = None,
     launch_once: bool = False,
@@ -52,6 +54,8 @@ def run(
     `samples` is the site's weight, in place of `NUM_STEPS_CURRENT_ROUND`. `params` is "pytorch" or "numpy",
     and by default "pytorch" if the script has imported that. With `launch_once`, one run of the script serves
     all rounds, so it must itself keep nothing from one round to the next that depends on the model.
+
+    `records` is how many records the script's metrics cover, if that is not `samples`.
     """
     if not os.path.isfile(script):
         raise FileNotFoundError(f"there is no script {script}")
@@ -59,10 +63,10 @@ def run(
     sys.argv = [script, *arguments]
     if launch_once or not has_agent():
         tasks = connect(samples=samples)
-        while _run_script(script, _ClientAPI(tasks, launch_once, samples, site_name, params)):
+        while _run_script(script, _ClientAPI(tasks, launch_once, samples, records, site_name, params)):
             pass
     else:
-        while _play_in_new_process(samples, site_name, params):
+        while _play_in_new_process(samples, records, site_name, params):
             pass
 
 
@@ -81,14 +85,14 @@ def _run_script(script: str, api: _ClientAPI) -> bool:
     return not api.is_study_over
 
 
-def _play_in_new_process(samples: int, site_name: str, params: str | None) -> bool:
+def _play_in_new_process(samples: int, records: int | None, site_name: str, params: str | None) -> bool:
     """Returns whether the study goes on. If the script fails, this process exits too.
 
     A fork would share the caller's random state, thread pools and exit handlers.
     """
     sys.stdout.flush()
     with open(nameless_file(), "r+b", buffering=0) as file:
-        pickle.dump((sys.path, sys.argv, operator.index(samples), site_name, params), file)
+        pickle.dump((sys.path, sys.argv, operator.index(samples), records, site_name, params), file)
         file.seek(0)
         command = [sys.executable, "-c", _NEW_PROCESS, str(file.fileno())]
         if status := subprocess.run(command, pass_fds=[file.fileno()]).returncode:
@@ -127,7 +131,13 @@ class _ClientAPI(InProcessClientAPI):  # type: ignore[misc]
     """What the functions in `nvflare.client` call. `flare.init()` accepts only a subclass of this base."""
 
     def __init__(
-        self, tasks: Iterator[Task], launch_once: bool, samples: int, site_name: str, params: str | None
+        self,
+        tasks: Iterator[Task],
+        launch_once: bool,
+        samples: int,
+        records: int | None,
+        site_name: str,
+        params: str | None,
     ) -> None:
         self.has_sent = False
         self.is_study_over = False
@@ -136,7 +146,7 @@ class _ClientAPI(InProcessClientAPI):  # type: ignore[misc]
         self._task: Task | None = None
         self._received: FLModel | None = None
         self._info = {"site_name": site_name}
-        self._samples = samples
+        self._samples, self._records = samples, records
         self._params = params
 
     def init(self, rank: str | None = None, config: object = None) -> None:
@@ -181,18 +191,33 @@ class _ClientAPI(InProcessClientAPI):  # type: ignore[misc]
         if model.metrics is not None and metrics is not model.metrics:
             logging.getLogger("wardround").warning("a metric without a name is not sent; return a dictionary")
         loss = next((metrics[key] for key in _LOSSES if key in metrics), None)
-        if loss is not None:
-            task.evaluate(loss=loss, records=self._samples)
-        task._pass_on(metrics, self._samples)
         weights = dict(model.params)
         if model.params_type == ParamsType.DIFF:
             # The script may have changed the arrays that it received, so this takes the originals.
             old = task._model.tensors
             weights = {name: _add(old.get(name), step) for name, step in weights.items()}
+        if loss is not None or metrics.keys() & task.metrics.keys():
+            records = self._evaluated_records(task, weights)
+            if loss is not None:
+                task.evaluate(loss=loss, records=records)
+            task._pass_on(metrics, records)
         # As in FLARE, a script may leave out the tensors that it does not train.
         task.submit(weights, partial=True)
         self.has_sent = True
         self._task = self._received = None
+
+    def _evaluated_records(self, task: Task, weights: Mapping[str, Any]) -> int:
+        """A site that only scores declares one sample, and the figures of one record would be hidden."""
+        if self._records is not None:
+            return self._records
+        old = task._model.unfrozen()
+        is_unchanged = (np.array_equal(widen(old[it]), to_array(weights[it])) for it in old if it in weights)
+        if self._samples == 1 and old and not (task.scoring or task.privacy) and all(is_unchanged):
+            raise ValueError(
+                "this site has one sample and only scores the model, so its figures would be hidden as those "
+                "of one record; say how many records it evaluates with --records"
+            )
+        return self._samples
 
     def system_info(self) -> dict[str, str]:
         return _Info(self, self._info)
@@ -246,6 +271,7 @@ def _add(old: Any, step: Any) -> Any:
 def _main() -> None:
     parser = argparse.ArgumentParser("python -m wardround.flare", description=__doc__.splitlines()[0])
     parser.add_argument("--samples", type=int, required=True, help="this site's weight in the average")
+    parser.add_argument("--records", type=int, help="how many records its metrics cover (default: --samples)")
     parser.add_argument("--site-name", default="site-1", help="what flare.get_site_name() returns")
     parser.add_argument(
         "--params",

@@ -1,0 +1,45 @@
+"""A FLARE site that only scores the model has figures, or is told what it lacks."""
+
+import json
+
+import pytest
+
+from alliance import command
+from cluster import TIMEOUT_S
+from test_other_clients import flare_site
+
+FLARE_CLIENT = """
+import numpy as np, nvflare.client as flare
+flare.init()
+while flare.is_running():
+    model, site = flare.receive(), int(flare.get_site_name())
+    step = np.random.default_rng([site, model.current_round]).normal(0, 0.01, 1000)
+    params = {"w": model.params["w"] + (site > 0) * step}
+    flare.send(flare.FLModel(params=params, metrics={"val_loss": 0.3123 + site / 7}))
+"""
+
+
+def test_a_flare_site_that_only_scores_has_a_figure(mishaps, frameworks_python):
+    samples = {"scorer": 1, "a": 300, "b": 600, "c": 900}
+    mishaps.write("client.py", FLARE_CLIENT)
+    mishaps.start_nodes()
+    mishaps.enrol_sites(samples)
+    mishaps.start_study(invite=4, quorum=4, max_samples=5000, disclosure={"shown_sites": ["scorer"]})
+    for number, (site, count) in enumerate(samples.items()):
+        mishaps.run(f"approve charter.json --kit {site}")
+        options = f"--launch-once --samples {count} --site-name {number}" + " --records 200" * (count == 1)
+        trainer = f"{frameworks_python} -m wardround.flare {options} client.py"
+        mishaps.start(site, command(f"site --kit {site} --state {site}.state -- {trainer}"))
+    mishaps.wait_for_version(2)
+    listed = mishaps.attempt(f"metrics --json --kit operator --timeout {TIMEOUT_S}s", check=True)
+    history = list(map(json.loads, listed.stdout.splitlines()))
+    assert any(version.get("loss") for version in history), history
+    losses = [version.get("by_site", {}).get("scorer", {}).get("loss") for version in history]
+    assert pytest.approx(0.3123, abs=1e-3) in losses
+
+
+def test_a_flare_site_that_only_scores_must_say_how_many_records_it_has(frameworks_python, model, tmp_path):
+    body = "flare.init(); flare.send(flare.FLModel(params=flare.receive().params, metrics={'loss': 0.5}))"
+    with flare_site(body, frameworks_python, tmp_path) as agent:
+        agent.give(model)
+        assert "--records" in agent.receive()["message"]
