@@ -1,6 +1,6 @@
 # Tied weights that start as a constant, and have no note, can drift apart, or use up the clip
 
-**This bug is open** for tensors that start as a constant. It is fixed for copies, transposes and slices of other tensors.
+**This bug is open** for tensors that start as a constant, if the trainer submits separate copies of them or is in another language. It is fixed for copies, transposes and slices of other tensors.
 
 **How it shows.** It is what remains of [the ties without a note](bug-ties-without-a-note.md). The first model has two tensors that the trainer ties. Each gets rounding or noise of its own, and the next update undoes their difference.
 With noise and the hospital as the unit, that part was 21 long in the test, beside a clip of 1 and a real update of 0.03 (K72). Without noise, a high server learning rate magnifies the difference, and only the Python package notices (K21).
@@ -10,14 +10,17 @@ Signing also [searches all tensors](../crates/core/model/src/overlaps.rs) for th
 
 We had rejected a refusal of equal tensors, because PyTorch's `TransformerEncoder` starts all its layers as equal copies. A question costs such a study one line, as that about running variances does.
 
+With noise, the Python package now also mends a tie that signing could not see. If names share their memory in all the weights that a process submits, each gets the step of the one tensor that was trained. The clip then holds no noise.
+The names' values still differ by their noise in the file, and the tensor counts in the clip once for each name.
+
 **What else was tried.**
 
 - Trainers refused such ties, as they do without noise. A site may not withdraw from a study with noise, so it [saved only noise](bug-refused-tie-sends-noise.md), which was worse.
-- The package could give both copies the smaller of their two steps. But a script that copies one tensor into another on purpose, as for a target network, looks the same.
+- The package could do the same for any two tensors with equal values. But a script that copies one tensor into another on purpose, as for a target network, hands in the very same numbers, and needs the other result.
 
 **What is left.** Tensors that start as a constant, such as two biases of zero, look the same whether they are tied or not. Nearly every model has some, so a question about them would be asked always, and answered unread. A slice or a transpose is also missed if its first row or column has under eight values, or hardly varies.
 Have `wardround.save_model` write the first model from the tied network's own `state_dict`, which notes its plain ties.
 
-**The tests.** The expected failure is in [`test_open_steps.py`](../python/tests/test_open_steps.py). The fix has `equal_tensors_need_an_answer_on_their_tie_if_the_study_would_drive_them_apart` and the next test in [`first_model.rs`](../crates/core/protocol/tests/first_model.rs), and the last test in [`test_ties.py`](../python/tests/test_ties.py).
+**The tests.** The expected failure is in [`test_open_steps.py`](../python/tests/test_open_steps.py). The fix has `equal_tensors_need_an_answer_on_their_tie_if_the_study_would_drive_them_apart` and the next test in [`first_model.rs`](../crates/core/protocol/tests/first_model.rs), and the tests with noise in [`test_ties.py`](../python/tests/test_ties.py).
 
 **The cost.** Signing such a study reads its trained tensors up to twice more. A study that is signed already is not asked.
