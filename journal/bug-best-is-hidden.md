@@ -12,7 +12,8 @@ A first form gave such a figure at both ends of a rate. An independent test of t
 
 Ranking by the true figure would have put it into the replicated log, and the order of the versions would have told of the hidden counts.
 
-**What is left.** A count to which only one or two sites added is hidden whatever its size. Any figure that ranks it correctly among the others would bracket those sites' own count, so here the two promises collide, and we keep the one on privacy. With many sites it is rare. A total of 300 may be 3 mistakes in percent or 300 as a fraction, so report a rate of errors as a fraction. The loss is hidden far less often, and is the safer choice in a small study.
+**What is left.** A count to which only one or two sites added is hidden whatever its size. No rule can rank it, even one that shows no figure. Say that the best version so far has 41 mistakes, and that all of the next one's are at one site. Whether that version becomes the best tells every reader whether the site has fewer than 41. If a later version with 39 then takes its place, the site had exactly 40. So a right ranking is a figure of one site, which another promise forbids, and we keep the one on privacy.
+With many sites it is rare. A total of 300 may be 3 mistakes in percent or 300 as a fraction, so report a rate of errors as a fraction. The loss is hidden far less often, and is the safer choice in a small study.
 
 **The tests** are `test_a_version_with_too_few_mistakes_to_show_is_the_best_and_the_patience_runs_out` in [`test_choosing.py`](../python/tests/test_choosing.py), and `a_small_count_in_the_ranked_metric_gives_the_same_bound_whatever_it_is` in [`disclosure`](../crates/core/model/tests/disclosure/main.rs). The expected failure is in [its `open_bugs.rs`](../crates/core/model/tests/disclosure/open_bugs.rs).
 

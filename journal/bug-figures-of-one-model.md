@@ -25,7 +25,8 @@ An independent test of the core (Y3) gave one site a new key between two evaluat
 
 A file that was saved again has another hash. So the node that starts a study compares its first model's values with the other studies' versions, and logs the hashes that match. That reads the model once more for each study of the same shapes.
 
-**What is left.** [No rule can recognize nearly equal models](bug-nearly-equal-models.md). A version with named sums is recognized only by its file. Release 0.4.0 noted no keys, and only a study's latest figures. If one site is silent in one round and another in the next, the difference is of those two. The nodes see both sums in any case, and three or more rounds are not compared together. `audit verify` does not check the rule.
+**What is left.** [No rule can recognize nearly equal models](bug-nearly-equal-models.md). A loss changes smoothly with the model, so a rule would have to hide the figures of all models within some distance. A late step of training is as short as any such distance, so every round after a dropout would lose its figures.
+A version with named sums is recognized only by its file. Release 0.4.0 noted no keys, and only a study's latest figures. If one site is silent in one round and another in the next, the difference is of those two. The nodes see both sums in any case, and three or more rounds are not compared together. `audit verify` does not check the rule.
 
 **The tests** are in [`test_subtracted_figures.py`](../python/tests/test_subtracted_figures.py), whose last is the expected failure, and in [the ledger's `figures_apart.rs`](../crates/core/ledger/tests/ledger/figures_apart.rs).
 

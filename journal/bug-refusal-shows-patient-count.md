@@ -18,6 +18,9 @@ It is one bit for each charter that the hospital approves, and no model can chan
 
 Some such cost cannot be avoided. A site without patients takes part, and one with enough of them cannot finish in time. If every site that takes part uses all its patients in full, then the chance of taking part falls from 1 to 0 as patients are added. So some one patient changes it, and that costs epsilon or delta.
 
+Nor can a site that never stops use all patients up to *B*, and a fixed choice of weights beyond. Give *B* + 1 patients gradients of one clip each, at right angles. The site has time for only *B*, so some patient has no weight.
+Take away another, whose weight is above zero. All the rest then fit and count in full, so the sum gains one clip and loses a part of another, which is more than epsilon allows. If instead all weights are zero, it gains all *B* gradients.
+
 A hospital should approve only a study in which clearly more patients than it has would fit. No one patient then decides anything.
 
 **The test.** `test_one_more_patient_does_not_decide_whether_the_site_takes_part`, in `make pytest/true_epsilon`, is expected to fail.
