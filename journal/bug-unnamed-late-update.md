@@ -8,8 +8,9 @@
 
 **The fix.** A process that has never named a round is replaced once it skips a task, which ends its threads too. The first attempt replaced it at once, and a test showed that a script then lost its time to wind up when the study ended in mid-task. So it first gets two seconds.
 
-With the patient as the unit the process stays, because a coordinator could otherwise force restarts, whose length tells of the records. There the bug remains for a trainer that leaves out the key which the manual asks for.
+With the patient as the unit the process stays, because a coordinator could otherwise force restarts, whose length tells of the records. So there the agent takes no update without `round`, which the manual has always asked for. It stops at the first one, and says what to add.
+Refusing only after a skipped task would let one slow patient decide whether the site goes on. Sending zeros, as for other failures, would spend the study's budget on noise.
 
-**The test** is `a_late_update_that_names_no_round_is_not_the_answer_to_the_next_task`.
+**The tests** are `a_late_update_that_names_no_round_is_not_the_answer_to_the_next_task` and the one that follows it.
 
-**The cost** is a restart after each skipped task, for such trainers and for the Python package of 0.3.0 and earlier.
+**The cost** is a restart after each skipped task, for such trainers and for the Python package of 0.3.0 and earlier. With the patient as the unit, they must be updated.

@@ -130,13 +130,30 @@ def test_an_infinite_loss_costs_the_example_in_r_only_that_figure():
     assert last.get("loss") is None and last["auroc"] > 0.85
 
 
-@known_issue("launchers-carry-updates")
-def test_a_launcher_that_keeps_the_scripts_output_keeps_no_update():
-    Path("train.py").write_text(LOOP)
+@pytest.mark.parametrize("sender", ["threading.Thread", "multiprocessing.get_context('spawn').Process"])
+def test_a_launcher_that_keeps_the_scripts_output_keeps_no_update(sender):
+    Path("train.py").write_text(f"""
+import multiprocessing, threading, wardround
+for task in wardround.connect(samples=1) if __name__ == "__main__" else ():
+    task.evaluate([0, 1] * 20, [0.25] * 40)
+    worker = {sender}(target=task.submit, args=[dict(w=task.weights["w"] + 0.25)])
+    worker.start(), worker.join()
+""")
     logging = ["bash", "-c", 'set -o pipefail; exec < <(cat); "$@" | tee -a launcher.log', "-"]
     status, output = dev(*logging, sys.executable, "train.py", rounds=1, clip_norm="none")
     assert status == 0, output
-    pieces = re.findall(rb"<wardround-link \S+ (\S+)>", Path("launcher.log").read_bytes())
-    sent = b"".join(map(base64.b64decode, pieces[:50]))
-    is_in_the_clear = any(kind(0.25).tobytes() * 8 in sent for kind in (np.float32, np.float64))
-    promise(not is_in_the_clear, "the launcher's log has the site's unmasked update")
+    np.testing.assert_allclose(wardround.load_model("trial/s.safetensors")["w"], 0.25, atol=1e-3)
+    pieces = re.findall(rb" ((?:[\w+/=]{4})+)>", Path("launcher.log").read_bytes())
+    sent = b"".join(map(base64.b64decode, pieces))
+    assert len(sent) > 4 * 50_000
+    assert not any(kind(0.25).tobytes() * 8 in sent for kind in (np.float32, np.float64))
+
+
+@known_issue("launchers-carry-updates")
+def test_nor_does_it_keep_that_of_the_example_in_r():
+    os.mkdir("r"), os.chdir("r")
+    subprocess.run(command("init"), check=True)
+    logging = ["bash", "-c", '"$@" | tee -a launcher.log', "-", "Rscript", ROOT / "examples/r/train.R"]
+    subprocess.run([*command("dev --"), *logging, "{site}"], check=True, timeout=TIMEOUT_S)
+    pieces = re.findall(rb" ((?:[\w+/=]{4})+)>", Path("launcher.log").read_bytes())
+    promise(not any(b'"update"' in base64.b64decode(it) for it in pieces), "the log has its updates")

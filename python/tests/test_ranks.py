@@ -1,5 +1,6 @@
 """Several ranks run the same loop, and the agent sees one trainer."""
 
+import contextlib
 import json
 import socket
 import sys
@@ -14,8 +15,11 @@ import torch
 import ranks_site
 import wardround
 from agent import Agent
+from cluster import TIMEOUT_S
 from known_issue import known_issue, promise
 from launched import PIPED, TORCHRUN, dev
+from wardround._link import Link
+from wardround._meeting import call_first_rank
 from wardround._metrics import from_agent, measure
 
 # It starts three ranks that share its input, and leaves the others running if one dies. They find each
@@ -169,6 +173,19 @@ def test_what_a_child_of_rank_0_sends_is_pooled_and_compared_with_the_other_rank
         agent.finish()
 
 
+@pytest.mark.parametrize("sharded", [False, True])
+def test_a_scoring_round_has_its_sums_whichever_ranks_add_to_them(model, sharded):
+    script = f"""
+        for task in wardround.connect(samples=1, sharded={sharded}):
+            barrier()
+            task.add(dict(total=7) if rank == 0 else None)
+            task.submit()
+    """
+    with ranks(script) as agent:
+        agent.give(model, sums={"total": {"shape": [], "limit": 9}}, scoring=True)
+        assert json.loads(agent.stream.readline())["kind"] == "sum"
+
+
 def test_ranks_that_declare_different_samples_are_told_about_shards(model):
     with ranks("for task in wardround.connect(samples=10 + rank): barrier()") as agent:
         [refusal] = [it for it in map(json.loads, agent.stream) if it["kind"] != "ready"]
@@ -239,11 +256,46 @@ def test_equal_shards_that_show_in_the_labels_must_be_declared(model):
         agent.finish()
 
 
+TORCH = "fake = sys.modules.pop('torch.distributed'); import torch; from torch.utils.data import *"
+TORCH += "; sys.modules['torch.distributed'] = fake; import pandas"
+
+
+@pytest.mark.parametrize(
+    ("records", "are_shards"),
+    [
+        ("np.arange(12)[rank::3]", True),
+        ("[f'{rank}-{it}.png' for it in range(4)]", True),
+        ("pandas.DataFrame({'age': np.arange(4) + rank})", True),
+        ("DataLoader(range(12), sampler=DistributedSampler(range(12), 3, rank))", True),
+        ("Subset(range(12), range(rank, 12, 3))", True),
+        ("TensorDataset(torch.arange(400.0).reshape(4, 1, 10, 10) + rank)", True),
+        ("np.roll(np.arange(8).reshape(4, 2), rank, axis=0)", False),
+        ("pandas.DataFrame({'age': np.roll(np.arange(4), rank)})", False),
+        ("np.array([str(it) for it in range(4)], object)", False),
+    ],
+)
+def test_equal_shards_must_be_declared_and_shuffled_records_need_not(model, records, are_shards):
+    script = f"""
+        {"" if records.startswith(("np", "[")) else TORCH}
+        records, labels = {records}, np.array([0, 1, 0, 1])
+        for task in wardround.connect(samples=4):
+            barrier()
+            task.submit(moved(task))
+    """
+    with ranks(script) as agent:
+        if (answer := agent.receive())["kind"] == "ready":
+            file, task = model.read_bytes(), {"study": "s", "version": 0, "round": 1, "settings": ""}
+            # Rank 0 hangs up as soon as it sees the mistake.
+            with contextlib.suppress(BrokenPipeError):
+                agent.send("task", file, **task, time_left=None, bytes=len(file))
+            answer = agent.receive()
+        assert "sharded=True" in answer["message"] if are_shards else answer["kind"] == "update"
+
+
 @known_issue("equal-shards")
-def test_equal_shards_that_are_not_declared_do_not_undercount_the_site(model):
+def test_equal_shards_that_no_variable_shows_do_not_undercount_the_site(model):
     script = """
-        shard = np.arange(12)[rank::3]
-        for task in wardround.connect(samples=len(shard)):
+        for task in wardround.connect(samples=12 // 3):
             barrier()
             task.submit(moved(task))
     """
@@ -326,16 +378,40 @@ def test_rank_0_serves_neither_a_stranger_nor_a_second_process_of_one_rank(model
     with ranks("for task in wardround.connect(samples=1, sharded=True): task.submit(moved(task))") as agent:
         agent.give(model)
         agent.update()
-        host, port, secret = str(Path("notice").readlink()).split()
-        with socket.create_connection((host, port)) as stranger:
-            stranger.sendall(b"0" * len(secret))
-            assert stranger.recv(1) == b""
-        with socket.create_connection((host, port)) as second:
-            second.sendall(secret.encode() + b'{"kind": "ready", "rank": 1, "samples": 1, "sharded": true}\n')
-            assert "another process is rank 1" in second.makefile().read()
+        host, port, secret = (notice := str(Path("notice").readlink())).split()
+        with pytest.raises(wardround.AgentError, match="secret"):
+            call_first_rank(f"{host} {port} {'0' * len(secret)}", "a stranger")
+        with socket.create_connection((host, port), TIMEOUT_S) as mirror:
+            while echo := mirror.recv(100):
+                mirror.sendall(echo)
+        with contextlib.closing(call_first_rank(notice, "rank 1")) as second:
+            Link(second).send("ready", rank=1, samples=1, sharded=True)
+            assert "another process is rank 1" in Link(second).receive()["message"]
         agent.give(model)
         agent.update()
         agent.finish()
+
+
+def test_the_network_between_ranks_shows_neither_scores_nor_the_model(model):
+    script = """
+        import socket
+        def tapped(connection, data, send=socket.socket.sendall):
+            if connection.family != socket.AF_UNIX:
+                with open("tapped", "ab") as file:
+                    file.write(data)
+            send(connection, data)
+        socket.socket.sendall = tapped
+        for task in wardround.connect(samples=4, sharded=True):
+            task.evaluate([1] * 4, [0.375] * 4)
+            task.submit(moved(task))
+    """
+    with ranks(script) as agent:
+        agent.give(model)
+        assert agent.receive()["floats"].tolist() == [0.375] * 12
+        agent.update()
+        agent.finish()
+    tapped = Path("tapped").read_bytes()
+    assert np.float64(0.375).tobytes() not in tapped and b"data_offsets" not in tapped
 
 
 def test_a_lone_script_that_has_imported_lightning_may_still_submit_in_a_worker(model):

@@ -10,13 +10,12 @@ import atexit
 import contextlib
 import logging
 import os
-import socket
 import threading
 from collections import deque
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -24,8 +23,12 @@ from numpy.typing import NDArray
 from ._link import AgentError, Link, Offer, Payload, Question, arrays_in
 from ._meeting import Meeting, call_first_rank
 from ._pooling import Message, have_undeclared_shards, site_figures
+from ._shards import are_shards
 from ._sketch import Sketch, first_difference
 from ._turns import Turn, Turns
+
+if TYPE_CHECKING:
+    from ._encryption import EncryptedSocket
 
 _FIGURES = ("evaluation", "metric", "sum")
 _FLOAT_COUNTS = {"evaluation": ("positives", "negatives"), "sum": ("values",)}
@@ -44,6 +47,7 @@ class _Rank:
     is_training: bool = False
     figures: list[Message] = field(default_factory=list)
     sketch: Sketch | None = None
+    records: list[str] = field(default_factory=list)
 
     def begin(self) -> None:
         self.is_asking, self.is_training, self.figures, self.sketch = False, True, [], None
@@ -74,6 +78,8 @@ class _Round:
 
 class FirstRank:
     def __init__(self, meeting: Meeting, turns: Turns) -> None:
+        self.records: list[str] = []
+        """The digests of what this rank may have counted as its samples."""
         self._meeting, self._turns = meeting, turns
         self._changed = threading.Condition()
         self._ranks = {0: _Rank(None)}
@@ -127,6 +133,11 @@ class FirstRank:
                 f"ValueError: the ranks declare {counts[0]} and {counts[-1]} samples. Pass the whole site's "
                 "count in each, or else each rank's own with wardround.connect(samples=..., sharded=True)"
             )
+        elif are_shards([self.records, *(rank.records for rank in ranks)]):
+            self._fail(
+                f"ValueError: each rank declares {counts[0]} samples and holds that many records of its own. "
+                "Pass sharded=True to wardround.connect, or sharded=False if that is the whole site's count"
+            )
 
     def _hand_out(self) -> None:
         links = [rank.link for rank in self._ranks.values() if rank.link]
@@ -140,7 +151,7 @@ class FirstRank:
         with contextlib.suppress(AgentError):
             link.send_offer(self._round.offer if self._round else None)
 
-    def _serve(self, connection: socket.socket) -> None:
+    def _serve(self, connection: EncryptedSocket) -> None:
         """Reads all that one other rank sends."""
         link, rank = Link(connection), None
         try:
@@ -152,6 +163,7 @@ class FirstRank:
                 if number in self._ranks:
                     return link.send("refused", message=f"another process is rank {number} already")
                 rank = self._ranks[number] = _Rank(link, request["samples"], request["sharded"], True)
+                rank.records = request["records"]
                 self._meeting.note_arrivals(len(self._ranks))
                 self._welcome(rank, link)
             while True:
@@ -200,6 +212,7 @@ class FirstRank:
     def _take(self, rank: _Rank, message: Message) -> None:
         with self._changed:
             if message.kind == "ready":
+                rank.records = message.fields["records"]
                 self._note_request(rank, message.fields["samples"], message.fields["sharded"])
             elif message.kind in _FIGURES:
                 rank.figures.append(message)
@@ -228,7 +241,8 @@ class FirstRank:
         answer, round.answer = round.answer, []
         if mistake := _mistake_of(ranks):
             answer = [Message("wrong_shape", (), {"message": mistake[:1000]})]
-        for message in site_figures([rank.figures for rank in ranks], sharded=ranks[0].sharded) + answer:
+        figures, scoring = [rank.figures for rank in ranks], round.offer.fields.get("scoring", False)
+        for message in site_figures(figures, sharded=ranks[0].sharded, scoring=scoring) + answer:
             round.turn.send(message.kind, *message.payload, **message.fields)
         self._changed.notify_all()
 
@@ -314,7 +328,7 @@ class _FirstTurn:
         return first._decide(question, number, proposed) if first else proposed
 
     def _hand_over(self, notice: str, kind: str, arrays: list[NDArray[Any]], fields: dict[str, Any]) -> None:
-        with call_first_rank(notice, "a child process") as connection:
+        with contextlib.closing(call_first_rank(notice, "a child process")) as connection:
             link, sizes = Link(connection), [array.nbytes for array in arrays]
             link.send("child", *arrays, message=kind, fields=fields, sizes=sizes, turn=self._turn.number)
             if not link.receive()["is_in_time"]:

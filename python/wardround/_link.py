@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import base64
 import contextlib
 import fcntl
 import json
@@ -13,13 +14,16 @@ import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Literal, Protocol
+from typing import TYPE_CHECKING, Any, Literal, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
 
 from ._pipes import Pipes, end_with
 from ._received import Group, Received
+
+if TYPE_CHECKING:
+    from ._encryption import EncryptedSocket
 
 PROTOCOL = "1"
 _TAKEN = "taken"
@@ -100,7 +104,7 @@ def give_up_input() -> None:
 class Link:
     """Blocking, and without read-ahead, so that a script may fork. `Turns` says who may write."""
 
-    def __init__(self, agent: socket.socket | Pipes, gone: str = _GONE) -> None:
+    def __init__(self, agent: socket.socket | Pipes | EncryptedSocket, gone: str = _GONE) -> None:
         agent.setblocking(True)
         self._socket = agent
         self._gone = gone
@@ -176,6 +180,8 @@ class Link:
             return None
         if kind == "refused":
             raise AgentError(fields["message"])
+        if (key := fields.pop("link_key", None)) and isinstance(self._socket, Pipes):
+            self._socket.agent_key = base64.b64decode(key)
         deadline = None if fields["time_left"] is None else time.monotonic() + fields["time_left"]
         file = Received(self._fill, fields, self._frozen)
         self._frozen = file.frozen
@@ -215,8 +221,8 @@ class Link:
         return bool(waiting.poll(0))
 
     def _bytes_within_line(self) -> int:
-        """How much can be read without passing the end of a line. A pipe cannot be looked into."""
-        if isinstance(self._socket, Pipes):
+        """How much can be read without passing the end of a line. Only a socket can be looked into."""
+        if not isinstance(self._socket, socket.socket):
             return 1
         with self._peer_present():
             waiting = self._socket.recv(4096, socket.MSG_PEEK)

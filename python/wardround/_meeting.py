@@ -1,12 +1,12 @@
 """How the ranks of one trainer find each other. A *rank* is one of the processes that train together.
 
 Rank 0 listens on a port. It leaves the address and a secret where only its own job looks for them.
+Only a process that knows the secret can make an encrypted connection to it.
 """
 
 from __future__ import annotations
 
 import atexit
-import hmac
 import os
 import secrets
 import socket
@@ -17,9 +17,12 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Protocol
+from typing import TYPE_CHECKING, Any, Protocol
 
 from ._link import AgentError, is_taken, protocol_of_input
+
+if TYPE_CHECKING:
+    from ._encryption import EncryptedSocket
 
 _VARIABLE = "WARDROUND_RANK_0"
 _LOOPBACK = "127.0.0.1"
@@ -60,8 +63,10 @@ class Meeting:
             return Meeting(0, None, _LOOPBACK, _Environment()) if _has_network() else None
         return meeting
 
-    def listen(self, serve: Callable[[socket.socket], None]) -> str:
+    def listen(self, serve: Callable[[EncryptedSocket], None]) -> str:
         """Calls `serve` in a new thread for each process that has the notice, which it posts and returns."""
+        from ._encryption import EncryptedSocket
+
         if self.host != _LOOPBACK and socket.has_dualstack_ipv6():
             server = socket.create_server(("", 0), family=socket.AF_INET6, dualstack_ipv6=True)
         else:
@@ -72,11 +77,10 @@ class Meeting:
             with caller:
                 try:
                     caller.settimeout(_GREETING_S)
-                    told = caller.recv(len(secret))
+                    connection = EncryptedSocket(_prepared(caller), secret.encode(), is_caller=False)
                 except OSError:
                     return
-                if hmac.compare_digest(told, secret.encode()):
-                    serve(_prepared(caller))
+                serve(connection)
 
         def accept() -> None:
             while True:
@@ -91,7 +95,7 @@ class Meeting:
         if count == self.size and isinstance(self.board, _File):
             self.board.remove()
 
-    def call(self) -> socket.socket:
+    def call(self) -> EncryptedSocket:
         """Connects to rank 0, once that has called `connect` too."""
         deadline = time.monotonic() + _START_S
         while (notice := self.board.read()) is None:
@@ -101,17 +105,18 @@ class Meeting:
         return call_first_rank(notice, f"rank {self.rank}")
 
 
-def call_first_rank(notice: str, caller: str) -> socket.socket:
+def call_first_rank(notice: str, caller: str) -> EncryptedSocket:
+    from ._encryption import EncryptedSocket
+
     host, port, secret = notice.split()
     try:
         first = socket.create_connection((host, int(port)), _GREETING_S)
-        first.sendall(secret.encode())
+        return EncryptedSocket(_prepared(first), secret.encode(), is_caller=True)
     except OSError as error:
         raise AgentError(
             f"{caller} cannot reach rank 0 at {host}:{port} ({error}); "
             "see whether rank 0 has ended, or a firewall lies between them"
         ) from error
-    return _prepared(first)
 
 
 def _through_pytorch() -> Meeting | None:

@@ -1,7 +1,8 @@
 """The link to the agent under a launcher such as `srun`, which gives the script pipes and not the socket.
 
 Tasks come on standard input as they would on the socket. Answers share standard output with all that is
-printed, so they go as short, marked lines. docs/trainer.md specifies those.
+printed, so they go as short, marked lines. docs/trainer.md specifies those. A launcher may store them,
+so they are encrypted once a task has brought the agent's key.
 """
 
 from __future__ import annotations
@@ -27,7 +28,8 @@ _ORPHAN_GRACE_S = 3
 class Pipes:
     """Standard input and output, with those methods of a socket that `Link` uses."""
 
-    def __init__(self, source: int, sink: int) -> None:
+    def __init__(self, source: int, sink: int, agent_key: bytes | None = None) -> None:
+        self.agent_key = agent_key
         self._source, self._sink = os.fdopen(source, "rb", 0), os.fdopen(sink, "wb", 0)
 
     @staticmethod
@@ -52,12 +54,23 @@ class Pipes:
         if not (total := memoryview(data).nbytes):
             return
         view = memoryview(data).cast("B")
-        for first in range(0, total, _BYTES_IN_A_WRITE):
+        if self.agent_key is None:
+            return self._write_frames(view, 0, total, b"")
+        from ._encryption import encrypted_message
+
+        (total, pieces), offset = encrypted_message(self.agent_key, view), 0
+        for piece in pieces:
+            self._write_frames(memoryview(piece), offset, total, b"encrypted ")
+            offset += len(piece)
+
+    def _write_frames(self, piece: memoryview, offset: int, total: int, label: bytes) -> None:
+        """Writes the piece that begins at `offset` in a message of `total` bytes."""
+        for first in range(0, len(piece), _BYTES_IN_A_WRITE):
             lines = b""
-            for start in range(first, min(first + _BYTES_IN_A_WRITE, total), _BYTES_IN_A_LINE):
-                end = min(start + _BYTES_IN_A_LINE, total)
-                encoded = binascii.b2a_base64(view[start:end], newline=False)
-                lines += b"<wardround-link %d-%d/%d %b>\n" % (start, end, total, encoded)
+            for start in range(first, min(first + _BYTES_IN_A_WRITE, len(piece)), _BYTES_IN_A_LINE):
+                end = min(start + _BYTES_IN_A_LINE, len(piece))
+                encoded = label + binascii.b2a_base64(piece[start:end], newline=False)
+                lines += b"<wardround-link %d-%d/%d %b>\n" % (offset + start, offset + end, total, encoded)
             while lines:
                 lines = lines[self._sink.write(lines) :]
 
@@ -66,7 +79,8 @@ class Pipes:
 
     def __reduce__(self) -> tuple[Any, ...]:
         """Lets `multiprocessing` hand a task to a process that it spawns, or to a pool."""
-        return _received, tuple(map(multiprocessing.reduction.DupFd, (self.incoming(), self.fileno())))
+        source, sink = map(multiprocessing.reduction.DupFd, (self.incoming(), self.fileno()))
+        return _received, (source, sink, self.agent_key)
 
 
 def end_with(descriptor: int, reason: str, unless: Callable[[], bool] = lambda: False) -> None:
@@ -95,5 +109,5 @@ def _is_stream(descriptor: int) -> bool:
         return False
 
 
-def _received(source: Any, sink: Any) -> Pipes:
-    return Pipes(source.detach(), sink.detach())
+def _received(source: Any, sink: Any, agent_key: bytes | None) -> Pipes:
+    return Pipes(source.detach(), sink.detach(), agent_key)

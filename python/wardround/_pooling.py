@@ -28,10 +28,11 @@ class Message:
     fields: dict[str, Any]
 
 
-def site_figures(ranks: Sequence[Sequence[Message]], *, sharded: bool) -> list[Message]:
+def site_figures(ranks: Sequence[Sequence[Message]], *, sharded: bool, scoring: bool) -> list[Message]:
     """The evaluation, the metrics and the named sums of the whole site, from those of each rank.
 
-    Figures of shards are pooled. Otherwise each is about the whole site, and counts once.
+    Figures of shards are pooled. Otherwise each is about the whole site, and counts once. A `scoring`
+    round drops the sums, so those of rank 0 will do.
     """
     versions: dict[str, list[Message]] = {}
     for messages in ranks:
@@ -52,7 +53,7 @@ def site_figures(ranks: Sequence[Sequence[Message]], *, sharded: bool) -> list[M
                 "sharded=True to wardround.connect",
                 name,
             )
-    return figures + _site_sums(ranks, sharded)
+    return figures + _site_sums(ranks[:1] if scoring else ranks, sharded)
 
 
 def _site_sums(ranks: Sequence[Sequence[Message]], sharded: bool) -> list[Message]:

@@ -28,6 +28,11 @@ pub enum Failure {
     )]
     NotPerPatient,
     #[error(
+        "this study protects single patients, and the trainer's update does not name its round, so a late one could be \
+         counted in the next round; add the task's `round` to each message, or use this release's Python package"
+    )]
+    NamesNoRound,
+    #[error(
         "the study's epsilon would be untrue with this trainer, because one slow patient could leave others out: {0}. \
          Lower seconds_each, or ask the alliance for a charter with a higher least_training_s"
     )]

@@ -8,6 +8,7 @@ mod child;
 mod confinement;
 mod failure;
 mod job;
+mod link_key;
 mod model_stream;
 mod output;
 mod process;

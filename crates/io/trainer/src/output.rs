@@ -3,6 +3,7 @@
 //! The script, its other ranks and the launcher all print there as well. So a message comes in *frames*, which are lines
 //! of the form `<wardround-link START-END/TOTAL BASE64>`. They are short enough for pipes and `srun` to keep each whole. All
 //! other text is passed on. A frame that is damaged or missing ends the link, so no print can become part of an update.
+//! The frames of an [encrypted](crate::link_key) message have the word `encrypted` before their bytes.
 
 use std::fs::File;
 use std::io::{self, BufWriter, ErrorKind, Read, Write};
@@ -16,12 +17,14 @@ use rustix::termios::{OptionalActions, tcgetattr, tcgetwinsize, tcsetattr, tcset
 use tracing::warn;
 use wardround_program::log_queue;
 
+use crate::link_key::{Decryption, LinkKey};
+
 /// Returns a standard output for a trainer, and the stream of the messages written to it. All else goes to `prints`.
-pub(crate) fn open(prints: File) -> io::Result<(OwnedFd, UnixStream)> {
+pub(crate) fn open(prints: File, key: LinkKey) -> io::Result<(OwnedFd, UnixStream)> {
     let (ours, theirs) = terminal_like(&prints)
         .or_else(|_| io::pipe().map(|(reader, writer)| (reader.into(), writer.into())))?;
     let (messages, received) = UnixStream::pair()?;
-    log_queue::spawn_relay(move || separate(File::from(ours), prints, messages));
+    log_queue::spawn_relay(move || separate(File::from(ours), prints, messages, key));
     Ok((theirs, received))
 }
 
@@ -45,9 +48,9 @@ const LONGEST_FRAME: usize = 1024;
 const PIECE_BYTES: usize = 1 << 16;
 
 /// Reads `output` to its end. It drops `messages` as soon as the link ends.
-fn separate(mut output: impl Read, mut prints: impl Write, messages: impl Write) {
-    let mut link =
-        Some(Link { messages: BufWriter::with_capacity(PIECE_BYTES, messages), open: None, is_used: false });
+fn separate(mut output: impl Read, mut prints: impl Write, messages: impl Write, key: LinkKey) {
+    let messages = BufWriter::with_capacity(PIECE_BYTES, messages);
+    let mut link = Some(Link { messages, key, open: None, decryption: None, is_used: false });
     let (mut piece, mut unsorted) = (vec![0; PIECE_BYTES], Vec::new());
     loop {
         match output.read(&mut piece) {
@@ -90,8 +93,11 @@ fn without_label(text: &[u8]) -> &[u8] {
 
 struct Link<W: Write> {
     messages: BufWriter<W>,
+    key: LinkKey,
     /// The `START` and `TOTAL` that the next frame must have, if a message is under way.
     open: Option<(u64, u64)>,
+    /// Set if that message is encrypted.
+    decryption: Option<Decryption>,
     is_used: bool,
 }
 
@@ -121,12 +127,21 @@ impl<W: Write> Link<W> {
         let (start, end) = range.split_once('-')?;
         let (start, end, total): (u64, u64, u64) =
             (start.parse().ok()?, end.parse().ok()?, total.parse().ok()?);
-        let bytes = BASE64_STANDARD.decode(encoded).ok()?;
-        let is_next = (start, total) == self.open.unwrap_or((0, total));
+        let encrypted = encoded.strip_prefix("encrypted ");
+        let bytes = BASE64_STANDARD.decode(encrypted.unwrap_or(encoded)).ok()?;
+        if self.open.is_none() {
+            self.decryption = encrypted.map(|_| Decryption::default());
+        }
+        let is_next = (start, total) == self.open.unwrap_or((0, total))
+            && encrypted.is_some() == self.decryption.is_some();
         if !is_next || end != start + bytes.len() as u64 || end > total {
             return None;
         }
-        self.is_used = true;
+        let bytes = match &mut self.decryption {
+            Some(decryption) => decryption.take(&self.key, &bytes, end == total)?,
+            None => bytes,
+        };
+        self.is_used |= !bytes.is_empty();
         self.open = (end < total).then_some((end, total));
         Some(bytes)
     }
@@ -142,10 +157,14 @@ mod tests {
     const SECOND: &str = "<wardround-link 3-6/9 ZGVm>\r\n";
     const THIRD: &str = "<wardround-link 6-9/9 Z2hp>\n";
 
+    fn key() -> LinkKey {
+        LinkKey::generate().unwrap()
+    }
+
     /// The prints and the messages.
     fn separated(output: impl Read) -> (Vec<u8>, Vec<u8>) {
         let (mut prints, mut messages) = (Vec::new(), Vec::new());
-        separate(output, &mut prints, &mut messages);
+        separate(output, &mut prints, &mut messages, key());
         (prints, messages)
     }
 
@@ -179,10 +198,20 @@ mod tests {
     }
 
     #[test]
+    fn nothing_is_passed_on_after_a_message_that_cannot_be_decrypted() {
+        for length in [9, 40, 99] {
+            let bytes = BASE64_STANDARD.encode(vec![7; length]);
+            let frame = format!("<wardround-link 0-{length}/{length} encrypted {bytes}>\n");
+            let (_, messages) = separated(format!("{FIRST}{SECOND}{THIRD}{frame}{FIRST}").as_bytes());
+            assert_eq!(messages, b"abcdefghi");
+        }
+    }
+
+    #[test]
     fn a_trainer_has_a_terminal_if_the_agent_has_one() {
         let terminal = openpt(OpenptFlags::RDWR | OpenptFlags::NOCTTY).unwrap();
-        assert!(rustix::termios::isatty(open(terminal.into()).unwrap().0));
-        assert!(!rustix::termios::isatty(open(tempfile::tempfile().unwrap()).unwrap().0));
+        assert!(rustix::termios::isatty(open(terminal.into(), key()).unwrap().0));
+        assert!(!rustix::termios::isatty(open(tempfile::tempfile().unwrap(), key()).unwrap().0));
     }
 
     #[test]

@@ -12,6 +12,7 @@ use rustix::net::{SocketAddrUnix, bind};
 use tokio::net::UnixStream;
 use tokio::process::{Child, Command};
 
+use crate::link_key::LinkKey;
 use crate::wire::{self, PROTOCOL, Reader, Writer};
 use crate::{Failure, Watchdog, output};
 
@@ -43,11 +44,14 @@ impl Process {
         let mut command = Command::new(program);
         command.envs(variables.iter().cloned());
         command.args(args).env("WARDROUND_TRAINER", PROTOCOL.to_string()).stdin(OwnedFd::from(theirs));
-        let (stdout, piped) = output::open(wardround_program::log_queue::relay(command.as_std_mut())?)?;
+        let key = LinkKey::generate()?;
+        let link_key = key.public_text();
+        let (stdout, piped) = output::open(wardround_program::log_queue::relay(command.as_std_mut())?, key)?;
         piped.set_nonblocking(true)?;
         command.stdout(stdout);
         let child = watchdog.spawn(&mut command)?;
-        let (reader, writer) = wire::split(UnixStream::from_std(ours)?, Some(UnixStream::from_std(piped)?));
+        let (reader, writer) =
+            wire::split(UnixStream::from_std(ours)?, Some(UnixStream::from_std(piped)?), link_key);
         Ok((Self { child, _watchdog: watchdog }, reader, writer))
     }
 

@@ -261,6 +261,7 @@ impl Supervisor {
         let (result, next) = match answer {
             Ok(Answer::Given(result)) => (result, None),
             // With the patient as the unit, a coordinator must not be able to force a restart. See `spared_until`.
+            // An update that names no round is never taken there.
             Ok(Answer::Skipped { .. }) if !running.reader.names_rounds && unit != Some(Unit::Patient) => {
                 (Err(Failure::Skipped), Some(Err(End::MayAnswerLate)))
             }

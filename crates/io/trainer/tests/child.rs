@@ -120,6 +120,23 @@ async fn a_late_update_that_names_no_round_is_not_the_answer_to_the_next_task() 
 }
 
 #[tokio::test]
+async fn with_the_patient_as_the_unit_only_an_update_that_names_its_round_is_taken() {
+    let request = Request { unit: Unit::Patient, epsilon: 3.0, delta: 1e-6, clip: 1.0, uploads: None };
+    let size = StudySize { values: 1, versions: 1, invite: 3, honest_sites: 2, max_samples: 1 };
+    let privacy = Privacy::new(request, size).ok();
+    let script = r#"
+        send() { say '{"kind":"update","values":1,"per_patient":true,"time_limited":true'$2'}\n'"$1"; }
+        next; next; send $TWO
+        while next; do send $ONE ',"round":5'; done"#;
+    let (mut trainer, dir) = start(script, HASTY);
+    for expected in [Err(Failure::Skipped), Err(Failure::NamesNoRound), Ok(vec![1.0])] {
+        let trained = soon(trainer.train(Task { privacy, ..task() })).await;
+        assert_eq!(trained.map(|it| it.update.to_flat()), expected);
+    }
+    assert_eq!(starts(&dir), 1);
+}
+
+#[tokio::test]
 async fn a_trainer_gets_no_task_for_which_the_site_has_given_another_weight() {
     let (mut trainer, dir) = start("while next; do echo >> tasks; submit $ONE; done", PATIENT);
     let stale = soon(trainer.train(Task { samples: 1000..=1000, ..task() })).await;

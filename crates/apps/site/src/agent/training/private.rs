@@ -96,8 +96,10 @@ async fn update_or_zeros<F: Future<Output = Result<Trained, Failure>>>(
             layout.drop_copies(&mut trained.update);
             return Ok(trained.update);
         }
-        // This follows from the charter and the number of patients, so no model can bring it about.
-        Ok(Err(failure @ Failure::PatientsDoNotFit(_))) => return Err(Stopped::UnfitTrainer(failure)),
+        // These follow from the charter, the trainer's code and the number of patients, so no model can bring them about.
+        Ok(Err(failure @ (Failure::PatientsDoNotFit(_) | Failure::NamesNoRound))) => {
+            return Err(Stopped::UnfitTrainer(failure));
+        }
         Ok(Err(failure)) => failure.to_string(),
         Err(_) => "the trainer did not submit in time; stop training when task.should_stop says so".into(),
     };
