@@ -48,7 +48,7 @@ def _follow(check: "Check", trial: Trial) -> None:
     #: When each version became the best, with its figure.
     bests: list[tuple[float, int, float]] = []
     to_beat, misses, newest, kinds, scoring = math.inf, 0, 0, list[str](), dict[int, bool]()
-    panel, passed_over = set[str](), 0
+    panel, passed_over, candidates = set[str](), 0, dict[int, float]()
     for line in (line for line in check.lines if line.get("study") == trial.name):
         kind, seq, has_run_out = line["kind"], line["seq"], misses >= trial.best["patience"]
         figure = _figure(check, trial, line) if kind in ("saved", "scored") else None
@@ -56,6 +56,7 @@ def _follow(check: "Check", trial: Trial) -> None:
             passed_over += 1
         elif figure is not None:
             panel, passed_over = set(line["sites"]), 0
+            candidates[newest] = figure
             if not bests or figure < bests[-1][2]:
                 bests.append((line["at"] / 1000, newest, figure))
             if kind == "saved":
@@ -75,6 +76,13 @@ def _follow(check: "Check", trial: Trial) -> None:
             check.require("best.last_version_is_scored", is_due, seq)
         elif kind == "study_finished":
             check.require("best.last_version_is_scored", {"scored", "stopped"} & set(kinds), seq)
+        elif kind == "deleted":
+            candidates = {it: candidates[it] for it in candidates if not line["from"] <= it < line["before"]}
+        elif kind == "restored":
+            candidates = {it: candidates[it] for it in candidates if it <= line["from_version"]}
+            if bests and bests[-1][1] not in candidates:
+                bests.append((line["at"] / 1000, *min(candidates.items(), key=lambda it: it[1])))
+            newest, to_beat, misses, kinds = line["version"], math.inf, 0, []
         elif kind == "amended" and has_run_out:
             to_beat, misses, kinds = math.inf, 0, []
         kinds.append(kind)

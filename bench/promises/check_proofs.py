@@ -22,7 +22,9 @@ def _check_cheats(check: "Check") -> None:
     for row in check.cheats:
         site, current = f"s{row['site']}", check.rounds[row["study"], row["round"]]
         convictions = _lines(check, "convicted", site)
-        later = [line["round"] for line in _lines(check, "accepted", site) if line["at"] / 1000 > row["t"]]
+        pardons = [act["t0"] for act in check.acts if act["command"] == f"roster reinstate {site}"]
+        until = min((moment for moment in pardons if moment > row["t"]), default=float("inf"))
+        later = [it["round"] for it in _lines(check, "accepted", site) if row["t"] < it["at"] / 1000 < until]
         if row["what"] == "a false proof":
             is_convicted = [list(line["offence"]) for line in convictions] == [["false_proof"]]
             check.require("proofs.false_one_convicts", is_convicted and not later, row)

@@ -3,7 +3,7 @@
 from dataclasses import replace
 from pathlib import Path
 
-from episodes import ADAM, episode, while_the_leader_dies
+from episodes import ADAM, back_up, episode, storm, while_the_leader_dies
 from episodes_saving import keep_only, keep_validated_models
 from stage import Stage
 from trials import Trial
@@ -97,3 +97,36 @@ def best_version(stage: Stage) -> None:
 def best_at_one_hospital(stage: Stage) -> None:
     """The same by a shown site's own figure, with a model of many chunks."""
     choose(stage, replace(CHOOSING, best=CHOOSING.best | {"site": "s6"}, values=400_000))
+
+
+@episode
+def features_together(stage: Stage) -> None:
+    """Clipping, a schedule, Nesterov momentum, a best version and a keep rule meet backups and going back."""
+    schedule = {"schedule": "cosine", "warmup_rounds": 2, "decay_rounds": 20, "final_factor": 0.2}
+    optimizer = {"name": "FedAvgM", "momentum": 0.5, "nesterov": True, **schedule}
+    # Version 4 is the best until the study goes back over it.
+    losses, best = [0.9, 0.8, 0.7, 0.75, 0.3, 0.65], {"metric": "loss", "patience": 1000}
+    Path("validated").mkdir()
+    stage.begin(3, [Trial("mixed", 6, 5, box_s=30, optimizer=optimizer, outlier=2, best=best, losses=losses)])
+    try:
+        keep_only(stage, "mixed", last=2, every=100, keep=2)
+        for _ in range(2):
+            storm(stage, 1)
+            back_up(stage, "backup")
+        newest = stage.pause("mixed")
+        stage.note_best("mixed")
+        numbers = ["--from-version", 2, "--at-version", newest]
+        stage.offline("study", "sign-restore", "mixed.json", *numbers, "--out", "back.json")
+        # A step that clipped a site is repeated only if a waiver names them all.
+        terms = ["--at-version", newest + 1, *(f"--site=s{site}" for site in range(6))]
+        stage.offline("study", "sign-waiver", "mixed.json", *terms, "--out", "waiver.json")
+        stage.steer("mixed", "restore", "back.json", "--waiver", "waiver.json", kind="restored")
+        stage.note_best("mixed")
+        stage.steer("mixed", "resume", kind="resumed")
+        storm(stage, 2)
+        while_the_leader_dies(stage, lambda: back_up(stage, "backup"))
+        stage.pause("mixed")
+        stage.settle()
+        stage.note_best("mixed")
+    finally:
+        keep_validated_models(stage)

@@ -66,6 +66,7 @@ def hostile_operator(stage: Stage) -> None:
     )
     stage.call("cluster", "move", 2, stage.url(9), "--kit", "operator", limit_s=5)
     stage.expect_progress("after a wrong address")
+    stage.note_kits("operator", *(f"s{site}" for site in range(stage.sites)))
     stage.kill(*stage.nodes)
     stage.start(*stage.nodes)
     stage.expect_progress("after a restart")

@@ -130,7 +130,7 @@ def missing_logs(stage: Stage) -> None:
     time.sleep(10)
     with stage.lock:
         stage.kill(*stage.nodes)
-        stage.record.add("stops", site=None, t0=began, t1=now())
+        stage.record.add("stops", site=None, cause="have lost their logs", t0=began, t1=now())
     for folder in folders:
         note_files(stage, f"the audit lines and models in {folder}", before[folder], folder)
         shutil.rmtree(folder / "log", ignore_errors=True)

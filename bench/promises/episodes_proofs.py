@@ -72,6 +72,21 @@ def false_proofs(stage: Stage) -> None:
 
 
 @episode
+def reinstating(stage: Stage) -> None:
+    """A site is convicted, and the operator follows "SitesShutOut" in the runbook once it is mended."""
+    stage.switched = {"s5"}
+    stage.begin(3, [Trial("mean", 6, 4, box_s=40)])
+    send_a_false_proof(stage, 5, "proof")
+    if b'"s5"' not in stage.run("audit", "export", "--kind", "convicted", "--kit", "operator"):
+        raise GaveUp("the export does not name the site")
+    stage.kill_sites(5)
+    stage.operate("roster", "reinstate", "s5", logs={"kind": "reinstated", "site": "s5"})
+    stage.start_sites(5)
+    stage.until("it is counted again", lambda: "s5" in stage.lines("saved")[-1]["sites"])
+    storm(stage, 1)
+
+
+@episode
 def false_words(stage: Stage) -> None:
     """Patched agents send words that differ from their commitments. Nodes die as the inquests open."""
     stage.switched = {"s8", "s9"}

@@ -116,7 +116,7 @@ def unapproved_site(stage: Stage) -> None:
     for _ in range(3):
         stage.expect_progress("without the site that has not approved")
     stage.kill_sites(5)
-    stage.record.add("stops", site=5, t0=began, t1=now())
+    stage.record.add("stops", site=5, cause="approv", t0=began, t1=now())
     stage.record.add("unapproved", site=5, until=now())
     stage.run("approve", "parts.json", "--kit", "s5")
     stage.start_sites(5)
