@@ -47,6 +47,7 @@ struct Incident<'a> {
 struct Round<'a> {
     during_us: Range<u64>,
     invited: &'a [Name],
+    sealed: &'a [Name],
     /// `None` if it was aborted.
     counted: Option<&'a [Name]>,
     is_repeated: bool,
@@ -135,7 +136,7 @@ impl Costs {
     /// A conviction in one study aborts every other study's round that has sealed that site and is not yet opened.
     fn sabotage_that_ended(&mut self, round: &Round) -> Option<&mut Cost> {
         let is_why =
-            |site: &Name| round.lost_a_site && round.invited.contains(site) && self.convicted.contains(site);
+            |site: &Name| round.lost_a_site && round.sealed.contains(site) && self.convicted.contains(site);
         let earlier = self.faults.range_mut(..(round.during_us.end, String::new()));
         earlier.map(|(_, cost)| cost).rfind(|cost| cost.site.as_ref().is_some_and(is_why))
     }
@@ -190,6 +191,7 @@ fn rounds<'a>(timeline: &'a Timeline) -> BTreeMap<u64, Round<'a>> {
                 let round = rounds.entry(*round).or_default();
                 (round.during_us.start, round.invited) = (proposed_us(line), sites);
             }
+            Event::Sealed { round, sites } => rounds.entry(*round).or_default().sealed = sites,
             Event::Saved { round, sites, .. } => {
                 let round = rounds.entry(*round).or_default();
                 (round.during_us.end, round.counted) = (*seen_us, Some(&sites[..]));
@@ -249,5 +251,20 @@ mod tests {
             costs.trainings_lost_to_nodes()
         };
         assert_eq!([lost_to_nodes(1), lost_to_nodes(2)], [0, 1]);
+    }
+
+    #[test]
+    fn a_conviction_excuses_only_a_round_that_had_sealed_its_site() {
+        let lost_to_nodes = |sealed| {
+            let trained = Fact::Trained { site: site_name(0), round: 1 };
+            let record = record([(1, reboot(1)), (11, trained), (12, kill())]);
+            let (timeline, invited) = (Timeline::of(&record), &[0, 1].map(site_name));
+            let mut costs = Costs { convicted: [site_name(1)].into(), ..Costs::default() };
+            let (during_us, sealed) = (10_000_000..20_000_000, &invited[..sealed]);
+            let round = Round { during_us, invited, sealed, lost_a_site: true, ..Round::default() };
+            costs.charge_trainings(&incidents(&record, &timeline), &record, &[(1, round)].into());
+            costs.trainings_lost_to_nodes()
+        };
+        assert_eq!([lost_to_nodes(2), lost_to_nodes(1)], [0, 1]);
     }
 }
