@@ -106,7 +106,7 @@ pub enum Script {
     CheatAmongAggregators,
     /// The same, but an aggregator loses its disk before it is asked about the bad row.
     CheatBesideAnEmptyAggregator,
-    /// A site sends a false proof, in a cluster with honest aggregators.
+    /// A site sends a false proof, in a cluster with honest aggregators. A planted bug is in the aggregators alone.
     FalseProofAmongAggregators,
     /// The seed's own plan and storm, with two aggregators. One of them lies in every third seed.
     AggregatorsInAStorm,

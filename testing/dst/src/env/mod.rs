@@ -164,6 +164,10 @@ impl Env {
     /// Makes this party the one that is running, with its own wall clock.
     pub fn switch_to(&mut self, party: Party) {
         self.running = party;
+        if self.plan.script == Some(crate::Script::FalseProofAmongAggregators) {
+            let is_aggregator = matches!(party, Party::Node(node) if self.log.aggregators.contains(&node));
+            wardround_planted::set_dormant(!is_aggregator);
+        }
         let wall_clock = self.true_time().0.saturating_add_signed(self.ailments_of(party).clock_error_ms);
         system::set_clocks(self.now, Time(wall_clock));
     }

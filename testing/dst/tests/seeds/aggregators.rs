@@ -1,6 +1,7 @@
 //! Aggregators take uploads, and nothing rests on their word or their disks.
 
 use wardround_dst::{Plan, Runner, Script, Summary};
+use wardround_planted::Bug;
 
 use crate::{runner, threads};
 
@@ -52,6 +53,14 @@ fn honest_aggregators_are_cleared_and_the_site_that_spoiled_the_sum_is_convicted
 #[test]
 fn a_false_proof_that_an_aggregator_finds_convicts_its_site_at_a_replica() {
     assert_paths(&sweep(Script::FalseProofAmongAggregators, SEEDS), &["convicted: false_proof"], &LOSSES);
+}
+
+#[test]
+fn a_false_proof_that_an_aggregator_passes_on_is_not_counted_and_costs_no_round() {
+    let script = Some(Script::FalseProofAmongAggregators);
+    let summary = Runner { script, ..runner(Some(Bug::ProofNotVerified)) }.sweep(0..SEEDS, threads());
+    assert!(summary.failures.is_empty(), "{summary}");
+    assert_paths(&summary, &["convicted: false_proof"], &LOSSES);
 }
 
 #[test]
