@@ -50,7 +50,8 @@ pub struct Status {
     pub encoding: EncodingStatus,
     /// A quorum is online, but the retry rule lets no round start, or none finish without a site that keeps failing.
     pub retry_blocked: bool,
-    /// What it waits for. This names sites, so only operators and auditors are told.
+    /// What it waits for, or the waiver that a paused study needs after a restore from a backup. This names sites, so
+    /// only operators and auditors are told.
     pub retry_wait: Option<RetryWait>,
     /// Whose records and training the saved versions hold, or `None` before the first version. It names sites, so only
     /// operators and auditors are told.

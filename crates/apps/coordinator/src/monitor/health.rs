@@ -91,7 +91,7 @@ impl Monitor {
             aborts: study.and_then(Study::aborts),
             encoding: study.map(Study::encoding_status).unwrap_or_default(),
             retry_blocked: retry_wait.is_some(),
-            retry_wait,
+            retry_wait: retry_wait.or_else(|| study?.wait_after_backup()),
             coverage: study.and_then(|study| {
                 study.coverage(ledger.roster(), self.log.now(), is_online, self.training_kept(study.digest))
             }),

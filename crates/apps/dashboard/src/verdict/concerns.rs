@@ -52,7 +52,7 @@ impl Scene<'_> {
     }
 
     fn retry_blocked(&self) -> Option<Concern> {
-        let wait = self.look.status.retry_wait.as_ref()?;
+        let wait = self.look.status.retry_wait.as_ref().filter(|_| !self.look.status.paused)?;
         concern(true, Critical, "RetryBlocked", wait.to_string())
     }
 

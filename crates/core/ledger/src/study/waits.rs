@@ -35,13 +35,19 @@ impl Study {
         })
     }
 
+    /// The waiver that an unfinished study needs after the cluster was restored, even if it is paused for now.
+    pub fn wait_after_backup(&self) -> Option<RetryWait> {
+        let restored_at = self.opened_sums.restored_at().filter(|_| !self.is_finished())?;
+        Some(RetryWait::WaiverAfterBackup { restored_at })
+    }
+
     /// Why the retry rule holds the study up, if it does. `online` takes an enrolment number.
     pub fn retry_wait(&self, roster: &Roster, now: Time, online: impl Fn(u32) -> bool) -> Option<RetryWait> {
         if self.is_finished() || self.paused() || self.rests_on_undecided_version() {
             return None;
         }
-        if let Some(restored_at) = self.opened_sums.restored_at() {
-            return Some(RetryWait::WaiverAfterBackup { restored_at });
+        if let Some(wait) = self.wait_after_backup() {
+            return Some(wait);
         }
         let rule = self.retry_rule(roster);
         let (mut ready, mut away) = (Vec::new(), Vec::new());

@@ -259,7 +259,10 @@ pub fn standstill(status: &Status) -> Option<String> {
                 .into(),
         },
         Stage::Ended if let Some(wait) = status.spoiled_wait() => format!("waiting for an operator. {wait}"),
-        Stage::Ended if status.paused => "paused; go on with `wardround study resume`".into(),
+        Stage::Ended if status.paused => {
+            let waiver = status.retry_wait.as_ref().map(|wait| format!(". {wait}"));
+            format!("paused; go on with `wardround study resume`{}", waiver.unwrap_or_default())
+        }
         _ if let Some(wait) = &status.room_wait => format!("paused for lack of room. {wait}"),
         _ if let Some(wait) = status.weights_wait() => format!("waiting. {wait}"),
         Stage::Ended if suspects > 0 && status.sites_online < quorum + suspects => format!(
