@@ -49,6 +49,11 @@ def test_each_bug_that_the_documents_list_has_a_marked_test_and_a_journal_entry(
     assert [name for name in listed() if not (ROOT / f"journal/bug-{name}.md").exists()] == []
 
 
+def test_the_promises_point_only_to_bugs_that_are_still_open():
+    cited = re.findall(r"journal/bug-([\w-]+)\.md", (ROOT / "docs/promises.md").read_text())
+    assert set(cited) - marked() == set()
+
+
 def test_the_mark_excuses_a_broken_promise_and_nothing_else(tmp_path):
     (tmp_path / "test_examples.py").write_text(EXAMPLES)
     words = [sys.executable, "-m", "pytest", "-rfx", "-o", f"pythonpath={Path(__file__).parent}"]
