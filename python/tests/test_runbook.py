@@ -33,7 +33,7 @@ PLAYED_ELSEWHERE = {
     "Take a model from a lone survivor": "test_cut_off_node.py",
     "A forced start gave entries up": "test_unmounted_volumes.py",
 }
-# These take a site that cheats, which the unchanged agent cannot play.
+# These take a site that cheats. The episode `reinstating` in `bench/promises` follows the second.
 NOT_PLAYED = {"VersionSpoiled", "SitesShutOut"}
 
 
@@ -287,9 +287,10 @@ def test_a_study_goes_back_and_then_lacks_a_site_of_the_repeated_step(mishaps: M
     mishaps.operate("roster revoke st-marys")
     back.run("study resume")
     mishaps.operate("study pause --at-version 4")
-    wait_for(lambda: "--site st-marys" in section.run("status", KIT), "`status` to give the options")
-    section.run("study sign-waiver", fill={"41": 3})
-    section.run("study allow-retry")
+    for option in section.quotes("--same-sites"), "--site st-marys":
+        wait_for(lambda it=option: f"--at-version 3 {it}`" in section.run("status", KIT), "the options")
+        section.run("study sign-waiver", fill={"41 --site st-marys": f"3 {option}"})
+        section.run("study allow-retry")
     mishaps.wait_for_version(4)
     assert_serves(mishaps, saved)
     np.testing.assert_allclose(newest_weights(mishaps), 2 * STEP, rtol=1e-3)
@@ -304,8 +305,7 @@ def test_refusals_name_their_callers(mishaps: Mishaps) -> None:
     assert all('"c"' in line for line in lines.splitlines())
 
 
-@pytest.mark.parametrize("needs_the_backup", [False, True])
-def test_a_nodes_kit_is_stolen(mishaps: Mishaps, needs_the_backup: bool) -> None:
+def test_a_nodes_kit_is_stolen(mishaps: Mishaps) -> None:
     section = Section(mishaps, "A node's kit is stolen")
     rotate = Section(mishaps, "Rotate the cluster key", "operations.md")
     saved = save_versions(mishaps)
@@ -320,8 +320,6 @@ def test_a_nodes_kit_is_stolen(mishaps: Mishaps, needs_the_backup: bool) -> None
     mishaps.write("audit.jsonl", mishaps.attempt(f"audit export {KIT}", check=True).stdout)
     receipts = " ".join(f"--against {site}.state/receipts.jsonl" for site in SITES)
     mishaps.run(f"audit verify audit.jsonl {KIT} {receipts}")
-    if not needs_the_backup:
-        return
 
     # The steps of "Restore" for a cluster whose nodes and key have changed since the backup.
     mishaps.end("node-3")
