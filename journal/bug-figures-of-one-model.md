@@ -25,9 +25,15 @@ An independent test of the core (Y3) gave one site a new key between two evaluat
 
 A file that was saved again has another hash. So the node that starts a study compares its first model's values with the other studies' versions, and logs the hashes that match. That reads the model once more for each study of the same shapes.
 
-**What is left.** [No rule can recognize nearly equal models](bug-nearly-equal-models.md). A loss changes smoothly with the model, so a rule would have to hide the figures of all models within some distance. A late step of training is as short as any such distance, so every round after a dropout would lose its figures.
-A version with named sums is recognized only by its file. Release 0.4.0 noted no keys, and only a study's latest figures. If one site is silent in one round and another in the next, the difference is of those two. The nodes see both sums in any case, and three or more rounds are not compared together. `audit verify` does not check the rule.
+Later independent tests found three more ways. Two absent sites whose own figures another study shows counted among the three that hide a site (ZB9). A figure is now hidden if the difference is too small either with or without such sites.
+
+The same eight sites evaluated a model twice, and one had admitted a patient in between, whose loss followed to nine digits (YB3). Each study now notes the weights that its sites declare, and the same sites' figure is hidden if one or two of those differ. It is also hidden if its number of records differs by less than the least cell from that of a study with `train = false`.
+
+And the figures of the north, the south and all nine sites gave the ninth. The ledger now [eliminates](../crates/core/ledger/src/combined_figures.rs) over up to 32 earlier sets on the model, and hides a figure with which some combination has only one or two sites.
+
+**What is left.** Records that change at one site go unnoticed if its weight stays, and their number changes by none or by many. [No rule can recognize nearly equal models](bug-nearly-equal-models.md). A loss changes smoothly with the model, so a rule would have to hide the figures of all models within some distance. A late step of training is as short as any such distance, so every round after a dropout would lose its figures.
+A version with named sums is recognized only by its file. Release 0.4.0 noted no keys, and only a study's latest figures. If one site is silent in one round and another in the next, the difference is of those two. The nodes see both sums in any case, and figures with silent sites are compared only in pairs. `audit verify` does not check the rule.
 
 **The tests** are in [`test_subtracted_figures.py`](../python/tests/test_subtracted_figures.py), whose last is the expected failure, and in [the ledger's `figures_apart.rs`](../crates/core/ledger/tests/ledger/figures_apart.rs).
 
-**The cost.** A validation of a saved model has no figures if its sites differ in one or two from those of the round that trained on it. The same holds for a second census with a metric of the same name. Such a study must show the differing sites, or accept the risk.
+**The cost.** A validation of a saved model has no figures if its sites differ in one or two from those of the round that trained on it. The same holds for a second census with a metric of the same name. So it does if the weights of only one or two sites have changed. Such a study must show the differing sites, or accept the risk.

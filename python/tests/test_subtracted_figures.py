@@ -34,6 +34,43 @@ def test_a_step_is_not_repeated_without_two_shown_sites_and_one_other(scripted):
     assert refused.returncode != 0 and "could expose the update of s0, s1, s2" in refused.stderr
 
 
+@pytest.mark.parametrize(
+    ("records", "samples", "is_shown"),
+    [
+        ("(site == 1)", "0", False),
+        ("50 * (site == 1)", "50 * (site == 1)", False),
+        ("5", "5", True),
+        ("0", "0", True),
+    ],
+    ids=["one patient", "one site's patients", "patients at all sites", "none"],
+)
+def test_a_repeated_evaluation_does_not_show_the_records_that_came_in_between(
+    scripted, records, samples, is_shown
+):
+    scripted.open()
+    scripted.write(
+        "train.py",
+        f"""
+import os, wardround
+site, later = int(os.environ["SITE"][1:]), os.path.exists("later")
+for task in wardround.connect(samples=100 + later * {samples}):
+    task.evaluate(loss=0.3123 + site / 7, records=100 + later * {records})
+    task.submit()
+""",
+    )
+    for name in "may", "june":
+        terms = {"rounds": 1, "invite": 3, "quorum": 3, "expected_training_s": 600, "max_samples": 1000}
+        study.write(scripted.folder, {"name": name, "train": False} | terms)
+        scripted.run("study sign study.toml --root root --out charter.json")
+        scripted.operate("study start study.toml --charter charter.json")
+        scripted.start_agents(*scripted.sites, options=f"--study {name}")
+        wait_for(lambda: all(map(scripted.has_exited, scripted.sites)), "the study to end")
+        for site in scripted.sites:
+            shutil.rmtree(scripted.folder / f"{site}.state")
+        scripted.write("later", "")
+    assert [line["metrics"]["loss"] is not None for line in scripted.audit("saved")] == [True, is_shown]
+
+
 def loss_of_a_site_that_the_next_study_lacks(scripted, change=None) -> tuple[float | None, float]:
     """What a reader finds for that site's loss on a scored version, and the truth."""
     scripted.open(EVALUATES, samples=[100] * 5)

@@ -3,15 +3,20 @@
 //! The retry rule keeps the rounds of one step apart. But a model is also evaluated by the next study that starts from it, by
 //! a study that validates it, and by every round of a study that trains nothing. If two such rounds differ in one or two
 //! sites, the difference of their figures is those sites' own. No round need wait for that, so the later figure is hidden.
+//! So it is if only a few records have changed in between, or if several earlier figures together would give such a difference.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use wardround_identity::{Digest, Name};
 use wardround_model::Metrics;
 use wardround_protocol::{Charter, Risk};
 use wardround_secagg::retry::SiteSet;
 
+use crate::combined_figures::exposes_more;
 use crate::{Decision, Roster, Round, Studies, Study};
+
+/// A figure is combined with at most so many earlier sets of sites. The work grows with their square.
+const MOST_COMBINED: usize = 32;
 
 impl Studies {
     /// Hides those figures of a round's last decision from which an earlier round's could be subtracted.
@@ -33,6 +38,14 @@ impl Studies {
             BTreeSet::from_iter(study.round().and_then(Round::unmaskable_sites).into_iter().flatten());
         let mut figures =
             Vec::from_iter(metrics.shown().filter_map(|it| Some((it.clone(), metrics.silent_sites(it)?))));
+        let declared = study.round().map(Round::accepted_weights).unwrap_or_default();
+        let weights = BTreeMap::from_iter(
+            (counted.difference(&study.charter.body.shown_sites))
+                .filter_map(|name| Some((roster.get(name)?.number, *declared.get(name)?))),
+        );
+        // For each figure, the sets of sites whose sum the audit log has.
+        let mut known_sums = BTreeMap::<String, Vec<&SiteSet>>::new();
+        let mut shown_sites = BTreeSet::from_iter(&study.charter.body.shown_sites);
         for other in self.iter().filter(|other| must_differ(study, other)) {
             // A study that trains nothing may have thousands of rounds in a row with the same sites.
             let (mut last, mut new_blurs) = (None, None);
@@ -45,7 +58,7 @@ impl Studies {
                 theirs == ours || is_saved_again(study, ours, theirs) || is_saved_again(other, theirs, ours)
             };
             for earlier in other.evaluations_of(is_ours) {
-                let own_sites = match last {
+                let (own_sites, unshown) = match last {
                     Some((sites, known)) if sites == earlier.sites => known,
                     _ => own_sites(
                         (&study.charter.body, &counted),
@@ -53,7 +66,7 @@ impl Studies {
                         roster,
                     ),
                 };
-                last = Some((earlier.sites, own_sites));
+                last = Some((earlier.sites, (own_sites, unshown)));
                 let reblurred = (new_blurs.get_or_insert_with(|| other.new_blurs(roster)).iter())
                     .filter(|&&(site, since)| earlier.version < since && earlier.sites.contains(site))
                     .count() as u32;
@@ -61,14 +74,67 @@ impl Studies {
                 let has_few_new_blurs = !study.charter.body.metrics.exact
                     && own_sites == [0; 2]
                     && (1..Metrics::LEAST_SITES).contains(&reblurred);
-                let subtracts = |(name, ours): &mut (String, u32)| {
-                    let theirs = other.silent_sites(name, earlier.version);
-                    theirs.is_some_and(|theirs| {
-                        has_few_new_blurs || may_differ_in_few_sites(own_sites, [*ours, theirs])
-                    })
-                };
-                figures.extract_if(.., subtracts).for_each(|(name, _)| metrics.hide(&name));
+                let has_few_new_weights = own_sites == [0; 2]
+                    && study.charter.body.max_weight == other.charter.body.max_weight
+                    && (1..Metrics::LEAST_SITES)
+                        .contains(&other.shown_figures().other_weights(earlier.version, &weights));
+                figures.retain(|(name, ours)| {
+                    let Some(theirs) = other.silent_sites(name, earlier.version) else { return true };
+                    let sums = known_sums.entry(name.clone()).or_default();
+                    if [*ours, theirs] == [0; 2]
+                        && sums.len() < MOST_COMBINED
+                        && !sums.contains(&earlier.sites)
+                    {
+                        sums.push(earlier.sites);
+                        shown_sites.extend(&other.charter.body.shown_sites);
+                    }
+                    let records =
+                        metrics.records_of(name).zip(other.shown_figures().records(name, earlier.version));
+                    let few = 1..u64::from(study.charter.body.disclosure.least_cell);
+                    let has_few_new_records = own_sites == [0; 2]
+                        && records.is_some_and(|(now, then)| few.contains(&now.abs_diff(then)));
+                    let subtracts = has_few_new_blurs
+                        || has_few_new_weights
+                        || has_few_new_records
+                        || [own_sites, unshown]
+                            .into_iter()
+                            .any(|it| may_differ_in_few_sites(it, [*ours, theirs]));
+                    if subtracts {
+                        metrics.hide(name);
+                    }
+                    !subtracts
+                });
             }
+        }
+        let pooled = roster.sites().filter(|(name, _)| !shown_sites.contains(name)).map(|(_, it)| it.number);
+        hide_combinations(metrics, &known_sums, &pooled.collect(), |site| weights.contains_key(&site));
+        let digest = study.digest;
+        self.get_mut(digest).expect("it was there a moment ago").note_extent_of_figures(&weights, metrics);
+    }
+}
+
+/// Hides each figure that several `known_sums` would turn into that of one or two of the `pooled` sites.
+fn hide_combinations(
+    metrics: &mut Metrics,
+    known_sums: &BTreeMap<String, Vec<&SiteSet>>,
+    pooled: &BTreeSet<u32>,
+    is_counted: impl Fn(u32) -> bool,
+) {
+    let new = pooled.iter().copied().filter(|&site| is_counted(site)).collect();
+    // A study's figures usually have the same sums.
+    let mut last = None;
+    for (name, sums) in known_sums.iter().filter(|(_, sums)| sums.len() > 1) {
+        let exposes = match last {
+            Some((same, exposes)) if same == sums => exposes,
+            _ => {
+                let members =
+                    |sum: &&SiteSet| pooled.iter().copied().filter(|&site| sum.contains(site)).collect();
+                exposes_more(&Vec::from_iter(sums.iter().map(members)), &new)
+            }
+        };
+        last = Some((sums, exposes));
+        if exposes {
+            metrics.hide(name);
         }
     }
 }
@@ -78,18 +144,25 @@ fn must_differ(study: &Study, other: &Study) -> bool {
     other.digest == study.digest || ![study, other].iter().any(|it| it.charter.body.accepts(Risk::SameModel))
 }
 
-/// For each of two rounds, how many of its sites the other lacks. A site whose own figures are shown hides nobody, and needs
-/// no hiding.
-fn own_sites(ours: (&Charter, &BTreeSet<Name>), theirs: (&Charter, &SiteSet), roster: &Roster) -> [u32; 2] {
-    let mut counts = [0; 2];
+/// For each of two rounds, how many sites of its pooled figures the other lacks. The second pair leaves out the sites that
+/// the other study shows, since their own figures may be known, and then hide nobody.
+fn own_sites(
+    ours: (&Charter, &BTreeSet<Name>),
+    theirs: (&Charter, &SiteSet),
+    roster: &Roster,
+) -> ([u32; 2], [u32; 2]) {
+    let (mut pooled, mut unshown) = ([0; 2], [0; 2]);
     for (name, site) in roster.sites() {
-        match (ours.1.contains(name), theirs.1.contains(site.number)) {
-            (true, false) if !ours.0.shown_sites.contains(name) => counts[0] += 1,
-            (false, true) if !theirs.0.shown_sites.contains(name) => counts[1] += 1,
-            _ => {}
+        let is_counted = [ours.1.contains(name), theirs.1.contains(site.number)];
+        let is_shown = [ours.0, theirs.0].map(|charter| charter.shown_sites.contains(name));
+        for (own, other) in [(0, 1), (1, 0)] {
+            if is_counted[own] && !is_counted[other] && !is_shown[own] {
+                pooled[own] += 1;
+                unshown[own] += u32::from(!is_shown[other]);
+            }
         }
     }
-    counts
+    (pooled, unshown)
 }
 
 /// Nobody knows which of a round's sites were `silent`, and are missing from its figure. If two rounds have the same sites and

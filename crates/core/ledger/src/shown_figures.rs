@@ -14,6 +14,10 @@ pub(crate) struct ShownFigures {
     silent: BTreeMap<String, Changes<Option<u32>>>,
     /// The hash of each site's key, cut short, by its enrolment number. The blur of its counts follows from that key.
     keys: BTreeMap<u32, Changes<[u8; 8]>>,
+    /// The weight that each site has declared. When it changes, so have the site's records.
+    weights: BTreeMap<u32, Changes<u32>>,
+    /// Each figure's number of records, in a study that trains nothing.
+    records: BTreeMap<String, Changes<u64>>,
 }
 
 /// The versions at which something has changed, each with the new value.
@@ -31,11 +35,30 @@ impl ShownFigures {
     /// Notes the keys with which the sites have evaluated this version.
     pub fn note_keys(&mut self, version: u64, roster: &Roster) {
         for (site, key) in keys(roster) {
-            let changes = self.keys.entry(site).or_default();
-            if changes.last().is_none_or(|&(_, last)| last != key) {
-                changes.push((version, key));
-            }
+            note_change(self.keys.entry(site).or_default(), version, key);
         }
+    }
+
+    pub fn note_weights(&mut self, version: u64, weights: &BTreeMap<u32, u32>) {
+        for (&site, &weight) in weights {
+            note_change(self.weights.entry(site).or_default(), version, weight);
+        }
+    }
+
+    /// How many of these sites had declared another weight when they evaluated this version.
+    pub fn other_weights(&self, version: u64, weights: &BTreeMap<u32, u32>) -> u32 {
+        let earlier = |site| value_at(self.weights.get(site)?, version);
+        weights.iter().filter(|&(site, &weight)| earlier(site).is_some_and(|it| it != weight)).count() as u32
+    }
+
+    pub fn note_records(&mut self, version: u64, metrics: &Metrics) {
+        for (name, records) in metrics.shown().filter_map(|name| Some((name, metrics.records_of(name)?))) {
+            note_change(self.records.entry(name.clone()).or_default(), version, records);
+        }
+    }
+
+    pub fn records(&self, name: &str, version: u64) -> Option<u64> {
+        value_at(self.records.get(name)?, version)
     }
 
     /// Each site that has had another key than it has now, with the first version that it may have evaluated under this one.
@@ -60,6 +83,12 @@ impl ShownFigures {
                 changes.push((version, now));
             }
         }
+    }
+}
+
+fn note_change<T: PartialEq>(changes: &mut Changes<T>, version: u64, value: T) {
+    if changes.last().is_none_or(|(_, last)| *last != value) {
+        changes.push((version, value));
     }
 }
 

@@ -41,6 +41,17 @@ fn so_it_is_when_the_same_sites_repeat_a_step_after_going_back() {
     }
 }
 
+#[test]
+fn several_figures_do_not_combine_into_that_of_one_or_two_sites() {
+    for (all, is_shown) in [(0..8, true), (0..9, false), (0..10, false), (0..11, true)] {
+        let mut rig = for_many_rounds(Rig::sized(12, 4));
+        assert_eq!([0..4, 4..8, all].map(|sites| shows_its_loss(&mut rig, sites)), [true, true, is_shown]);
+    }
+    let mut rig = for_many_rounds(Rig::sized(12, 4));
+    let rounds = [0..12, 0..7, 5..12, 7..12, 0..12];
+    assert_eq!(rounds.map(|sites| shows_its_loss(&mut rig, sites)), [true, true, false, true, true]);
+}
+
 fn for_many_rounds(mut rig: Rig) -> Rig {
     rig.steer(Steering::Amend(Settings { rounds: 9, ..rig.ledger.study().unwrap().settings().clone() }));
     rig

@@ -108,6 +108,20 @@ impl Metrics {
         Some(provenance.counted_sites.saturating_sub(*provenance.sites.get(name)?))
     }
 
+    /// The number of records behind the pooled figure of this name, as far as it is shown.
+    pub fn records_of(&self, name: &str) -> Option<u64> {
+        match self.named.get(name) {
+            None => Some(self.records),
+            Some(Some(Figure::Mean { records, .. } | Figure::Feature { count: records, .. })) => {
+                Some(*records)
+            }
+            Some(Some(Figure::Histogram { counts, .. })) => {
+                Some(counts.iter().flatten().copied().fold(0, u64::saturating_add))
+            }
+            Some(Some(Figure::Sum { .. }) | None) => None,
+        }
+    }
+
     /// Hides the pooled figure of this name, if it is shown.
     pub fn hide(&mut self, name: &str) {
         let Some(provenance) = self.provenance.as_mut().filter(|it| it.sites.contains_key(name)) else {
