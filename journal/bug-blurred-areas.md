@@ -21,4 +21,4 @@ The error depends on the number of cases. If only one or two sites have any, it 
 **The tests** are `the_stated_error_covers_the_blur` and `scores_that_stay_the_same_give_the_same_blurred_areas_in_every_round` in [`areas.rs`](../crates/core/model/tests/areas.rs).
 
 **The cost.** With blurred counts a target is reached later. The AUROC's error is about 0.017 with 2,000 cases at 100 sites, and under 0.005 with 20,000. A small study needs `exact_metrics = true` for a close target.
-The loss and the named figures still have no stated error for their blur.
+[The loss](bug-blurred-loss.md) has since got a stated error too. The named figures have none for their blur.

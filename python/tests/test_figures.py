@@ -123,6 +123,16 @@ for task in wardround.connect(samples=100):
     assert loss <= 0.1
 
 
+@pytest.mark.parametrize("exact", [False, True])
+def test_a_loss_reaches_its_target_only_beyond_what_the_blur_of_its_records_may_have_done(scripted, exact):
+    scripted.open(f"{SMALL_STEPS}\ntask.evaluate(loss=0.2512345 + site / 4, records=60)")
+    scripted.play(1, target={"loss": 0.53}, exact_metrics=exact)
+    status = scripted.status()
+    error = status["metrics"]["provenance"]["errors"].get("loss", 1e-12)
+    assert abs(status["metrics"]["loss"] - 0.5012345) <= error
+    assert status["target_reached_by"] == (0 if exact else None)
+
+
 # The true loss is 0.7.
 LIE = "task.evaluate(loss=0.7 if site else 0.0, records=100 if site else 10**6)"
 

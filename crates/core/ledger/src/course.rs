@@ -175,8 +175,9 @@ fn is_reached(target: &Target, metrics: &Metrics) -> bool {
         metrics.has_every_site(name)
             && goal.zip(got).is_some_and(|(goal, got)| got.saturating_sub(error) >= goal)
     };
+    let worst_loss = metrics.loss().map(|loss| loss + metrics.error("loss").unwrap_or(0.0));
     let is_loss_low =
-        target.loss_millionths.zip(metrics.loss()).is_some_and(|(goal, got)| got <= goal as f64 / 1e6);
+        target.loss_millionths.zip(worst_loss).is_some_and(|(goal, got)| got <= goal as f64 / 1e6);
     at_least("auroc", target.auroc_millionths, metrics.auroc_millionths)
         || at_least("auprc", target.auprc_millionths, metrics.auprc_millionths)
         || (is_loss_low && metrics.has_every_site("loss"))

@@ -115,3 +115,14 @@ pub(super) fn whole_total(mean: f64, records: u64) -> Option<f64> {
     let is_near = (total - total.round()).abs() <= (1e-6 * total.abs()).min(cap);
     (is_near || in_float32(total.round() / records as f64) == mean).then_some(total.round())
 }
+
+/// How far the blurred numbers of records may have moved a pooled loss, by giving its sites other weights.
+///
+/// That depends on how much the sites' own losses differ, which nobody may learn. This is 3.5 standard deviations for
+/// losses that scatter by as much as their mean.
+pub(super) fn error_of_loss(loss: f64, records: u64, sites: u32) -> f64 {
+    let (records, sites) = (records as f64, f64::from(sites));
+    // Sites of one size have the most blur in all.
+    let reach = (records / sites).sqrt() + 2.0;
+    3.5 * loss.abs() * (sites * reach * (reach + 1.0) / 3.0).sqrt() / records
+}

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
+use super::blur::error_of_loss;
 use super::pooled::MILLION;
 use super::scores::{Areas, Estimate};
 use super::tally::{Part, Tally};
@@ -107,6 +108,9 @@ impl Pooling<'_> {
             scores.map_or([None; 2], |(_, areas)| self.areas(&areas, &mut provenance));
         let (sites, records) = extent.unwrap_or_default();
         let loss = mean_loss.filter(|_| provenance.sites.contains_key("loss"));
+        if let Some(loss) = loss.filter(|_| !self.terms.exact && !has_consent) {
+            provenance.errors.insert("loss".into(), error_of_loss(loss, records, sites));
+        }
         let loss_millionths =
             loss.filter(|loss| (0.0..1e13).contains(loss)).map(|loss| (loss * MILLION).round() as u64);
         let provenance = Some(provenance);

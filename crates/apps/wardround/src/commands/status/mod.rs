@@ -335,8 +335,12 @@ fn quality(status: &Status) -> Option<String> {
     };
     let errors = Vec::from_iter(scores.iter().filter_map(error));
     if !errors.is_empty() {
-        let blur = if provenance.is_some_and(|it| it.blurred) { " and blurring the counts" } else { "" };
-        text += &format!("\n         binning the scores{blur} moved {}", errors.join(" and "));
+        let cause = match (metrics.auroc().is_some(), provenance.is_some_and(|it| it.blurred)) {
+            (true, true) => "binning the scores and blurring the counts",
+            (false, true) => "blurring the counts",
+            (_, false) => "binning the scores",
+        };
+        text += &format!("\n         {cause} moved {}", errors.join(" and "));
     }
     if provenance.is_some_and(|it| it.blurred) {
         text += "\n         the sites blur their counts, which moves each figure by about its sampling error";
