@@ -107,6 +107,16 @@ def test_model_get_writes_a_new_folder_like_the_original(tmp_path):
     assert list(wardround.load_model("net")) == ["a", "b"]
 
 
+def test_a_peft_network_is_not_written_like_its_base(tmp_path):
+    write_shards()
+    with Scripted(tmp_path) as scripted:
+        scripted.open()
+        assert scripted.sign({"base_model.model.a": np.zeros(4, np.float32)})
+        scripted.operate("study start study.toml --charter charter.json")
+        assert "PEFT" in scripted.attempt("model get --kit operator --like net --out x").stderr
+        assert not Path("x").exists()
+
+
 def test_a_folder_like_the_original_keeps_its_modules_and_loads_in_the_versions_type(tmp_path):
     write_shards()
     configuration = '{"dtype": "%s", "limit": Infinity, "text": {"torch_dtype" : "%s"}, "name": "bfloat16"}'

@@ -196,6 +196,18 @@ def test_it_finds_a_trainer_that_fails_steps_too_far_or_is_slow(healthy, work, e
         healthy.write_study()
 
 
+def test_it_finds_whole_numbers_in_a_tensor_of_floats(healthy):
+    work = "task.submit({'w': task.weights['w'] + numpy.random.default_rng(0).integers(100, 256, 40)})"
+    script = f"import numpy, wardround\nfor task in wardround.connect(samples=1): {work}"
+    (healthy.folder / "whole.py").write_text(script)
+    healthy.write_study(parameters=40, max_abs_update=1e4)
+    try:
+        found = examine(healthy, f"--kit a --study-file study.toml -- {sys.executable} whole.py")
+    finally:
+        healthy.write_study()
+    assert found == {"trainer_fails": "problem"}
+
+
 @pytest.mark.parametrize(("dtype", "level"), [("bfloat16", "warning"), ("float32", "ok")])
 def test_it_shows_how_much_of_an_update_is_the_noise_of_its_number_format(healthy, dtype, level):
     script = f"""

@@ -65,7 +65,15 @@ impl Original {
         let names = self.files_to_copy()?;
         let weights = draft.path().join(self.name_of_weights());
         download_weights(client, version, &weights, progress).await?;
-        let types = float_types(&weights).with_context(trouble)?;
+        let header = header_of(&weights).with_context(trouble)?;
+        let is_wrapped = header.layout().tensors().iter().any(|it| it.name.starts_with("base_model.model."));
+        ensure!(
+            !is_wrapped || self.folder.join("adapter_config.json").is_file(),
+            "the study's tensors are those of a PEFT network, so `from_pretrained` would find none of its own; name a folder \
+             that the PEFT network's `save_pretrained` wrote, in place of {}",
+            self.folder.display()
+        );
+        let types = float_types(&header);
         for name in names {
             let (from, to) = (self.folder.join(&name), draft.path().join(&name));
             let mut bytes = fs::read(&from).with_context(|| format!("cannot read {}", from.display()))?;
@@ -157,13 +165,16 @@ impl Original {
     }
 }
 
-/// PyTorch's names for the floating-point types of the weights in a file.
-fn float_types(weights: &Path) -> Result<BTreeSet<&'static str>> {
+fn header_of(weights: &Path) -> Result<Header> {
     let (mut file, mut length) = (fs::File::open(weights)?, [0; 8]);
     file.read_exact(&mut length)?;
     let (mut start, len) = (length.to_vec(), file.metadata()?.len());
     file.take(u64::from_le_bytes(length)).read_to_end(&mut start)?;
-    let header = Header::read(&mut start.as_slice(), len as usize)?;
+    Ok(Header::read(&mut start.as_slice(), len as usize)?)
+}
+
+/// PyTorch's names for the floating-point types of the weights in a file.
+fn float_types(header: &Header) -> BTreeSet<&'static str> {
     let types =
         header.layout().tensors().iter().filter(|it| !is_pooled(&it.name)).filter_map(|it| match it.dtype {
             DType::F16 => Some("float16"),
@@ -172,7 +183,7 @@ fn float_types(weights: &Path) -> Result<BTreeSet<&'static str>> {
             DType::F64 => Some("float64"),
             _ => None,
         });
-    Ok(types.collect())
+    types.collect()
 }
 
 /// A configuration whose `dtype` holds weights of all these types. Transformers converts them to it as it loads them, or

@@ -108,6 +108,8 @@ async fn train(trainer: &mut ChildTrainer, study: &Definition) -> Vec<Finding> {
             charter.blur().apply(&first_model, &mut update, &[0; 32]),
         ),
     };
+    let spoiled =
+        first_model.check_noise(&charter.limits, &update).err().filter(|_| charter.privacy.is_none());
     let verdict = if charter.privacy.is_some() && time_left.is_some_and(|time_box| took > time_box) {
         let fix = "This site would send zeros in every round. Stop training when `task.should_stop` says so.";
         Finding::problem("trainer_slow", found, fix)
@@ -134,6 +136,12 @@ async fn train(trainer: &mut ChildTrainer, study: &Definition) -> Vec<Finding> {
                 few.advice(),
             )
         }
+    } else if let Some(error) = spoiled {
+        Finding::problem(
+            "trainer_fails",
+            "this site would withdraw from the round, because of a tensor's number format",
+            error.to_string(),
+        )
     } else if time_left.is_some_and(|expected| took > 2 * expected) {
         Finding::warning(
             "trainer_slow",

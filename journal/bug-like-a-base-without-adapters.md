@@ -1,0 +1,13 @@
+# `model get --like` wrote a PEFT network as its base
+
+**Who found it.** An independent test of the clients (ZB4).
+
+**How it showed.** The command succeeded, and `from_pretrained` then drew every tensor at random.
+
+**The cause.** PEFT puts `base_model.model.` before every name, and the base's configuration knows none of those.
+
+**The fix.** Such a version is refused unless the folder is an adapter's. Other names are not compared, since the libraries rename tensors as they load them.
+
+**The test** is `test_a_peft_network_is_not_written_like_its_base`.
+
+**The cost.** None.
