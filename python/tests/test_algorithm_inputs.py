@@ -1,11 +1,15 @@
 """The ready-made algorithms refuse records that they would misread, and name the cause. These run alone."""
 
+import sys
+import types
+
 import numpy as np
 import pandas as pd
 import pytest
 import xgboost
 
 import wardround
+from wardround._records import to_floats
 from wardround.algorithms import regression, table_one, trees
 
 X = np.random.default_rng(0).normal(size=(40, 2))
@@ -107,3 +111,19 @@ def test_a_table_of_release_0_4_0_is_refused_with_the_step_to_take():
         table_one.contribute({"age": [70]})
     with pytest.raises(ValueError, match="Sign a new study"):
         table_one.result(columns, model, wardround.Pooled({}, 3))
+
+
+def test_the_nulls_of_arrow_are_missing_even_if_numpy_gets_a_category_for_them(monkeypatch):
+    class Column(list):
+        """Like a categorical `ChunkedArray` of pyarrow 27."""
+
+        def is_null(self) -> list[bool]:
+            return [False, True]
+
+    class Table(list):
+        columns = (Column([3, 15]),)
+
+    arrow = types.SimpleNamespace(Array=Column, ChunkedArray=Column, Table=Table, RecordBatch=Table)
+    monkeypatch.setitem(sys.modules, "pyarrow", arrow)
+    for values in Column([3, 15]), Table([[3], [15]]):
+        assert to_floats(values, missing=-1).ravel().tolist() == [3, -1]

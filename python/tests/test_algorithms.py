@@ -21,7 +21,7 @@ import wardround
 from agent import ROOT
 from cluster import Cluster, wait_for
 from synthetic import Hospital
-from wardround.algorithms import regression, scaffold, table_one, trees
+from wardround.algorithms import _forest, regression, scaffold, table_one, trees
 
 REAL = os.environ.get("ICU_RECORDS")
 SITES = 12 if REAL else 5
@@ -172,7 +172,7 @@ def test_boosted_trees_are_those_that_xgboost_grows_on_the_pooled_records(stays)
 
     def in_our_bins(rows: np.ndarray) -> np.ndarray:
         return np.transpose(
-            [np.searchsorted(*pair, "right") for pair in zip(forest["edges"], rows.T, strict=True)]
+            [np.searchsorted(*pair, "right") for pair in zip(_forest.edges(forest), rows.T, strict=True)]
         )
 
     def auroc(scores: np.ndarray) -> float:
@@ -196,7 +196,7 @@ def test_small_sites_agree_on_the_bins_of_columns_of_any_size_and_say_if_those_n
     trainer = [sys.executable, "-c", f"import numpy as np; from wardround.algorithms import trees; {boost}"]
     study = {"name": "s", "invite": 3, "quorum": 3, "expected_training_s": 60}
     forest = wardround.simulate(trainer, trees.terms(20, trees=1, depth=1) | study, quiet=True).model
-    for values, edges in zip(inputs.T, forest["edges"], strict=True):
+    for values, edges in zip(inputs.T, _forest.edges(forest), strict=True):
         counts = np.bincount(np.searchsorted(edges, values[values != 0], "right"))
         # Beside a wide gap, two bins can run together.
         assert counts.max() <= 21 and np.count_nonzero(counts) >= 60

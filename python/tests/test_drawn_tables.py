@@ -162,6 +162,7 @@ def forest_of_0_4_0(count: int = 1, bins: int = 64) -> dict:
     model["edges"] = np.tile(np.linspace(-3, 3, bins - 1, dtype=np.float32), (2, 1))
     model["leaves"] = np.zeros((count, 4, 2), np.float32)
     del keys["max_abs_update"]["edge_ranks"]
+    keys["max_abs_update"]["edges"] = 1e12
     return keys | {"model": model}
 
 
@@ -177,3 +178,25 @@ def test_a_forest_of_release_0_4_0_goes_on_unless_its_terms_spoil_it():
     for spoiled in forest_of_0_4_0(count=40_000), forest_of_0_4_0(bins=4):
         with pytest.raises(ValueError, match="Sign a new study"):
             trees.save_for_xgboost(spoiled["model"], "forest.json")
+
+
+def test_a_second_study_completes_a_forest_as_the_first_would_have():
+    x = np.random.default_rng(7).normal(size=(sum(SIZES), 2))
+    labels, terms = x.sum(axis=1) > 2, trees.terms(2, trees=4, depth=2)
+    short, _ = grown(x, labels, terms | {"rounds": terms["rounds"] - 3})
+    continued, _ = grown(x, labels, terms | {"model": short, "rounds": 5})
+    np.testing.assert_equal(continued, grown(x, labels, terms)[0])
+
+
+def test_a_forest_over_flags_finishes_in_a_study_whose_sites_may_change():
+    random = np.random.default_rng(8)
+    x = np.column_stack([random.random((sum(SIZES), 30)) < 0.3, random.lognormal(size=(sum(SIZES), 2))])
+    terms = trees.terms(32, trees=2, depth=3) | {"accepted_risks": ["changing_sites"]}
+    forest, _ = grown(x, random.random(len(x)) < 0.1 + 0.3 * x[:, 0], terms)
+    assert forest["cursor"][0] == 2
+
+
+def test_table_one_has_a_small_column_that_never_varies():
+    last = run("table_one.contribute(data)", [{"dose": np.full(300, 5e-6)}] * 3, table_one.terms(DOSE))
+    row = table_one.result(DOSE, last.model, last.pooled)["dose"]
+    assert [row["mean"], row["median"], row["deviation"]] == pytest.approx([5e-6, 5e-6, 0], rel=0, abs=1e-20)

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from known_issue import known_issue, promise
+from known_issue import promise
 
 
 def test_a_restored_backup_has_its_local_tensors_even_if_later_ones_were_large(scripted):

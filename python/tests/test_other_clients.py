@@ -281,3 +281,20 @@ def test_each_round_of_a_flare_script_has_a_new_process_that_loads_before_it_ask
         agent.send("finish")
         assert agent.process.wait(300) == 0
     assert (tmp_path / "notes").read_text().count("trained") == 3
+
+
+@pytest.mark.parametrize("setting", [[1.0, 2.5], [1, 2.5], [[1], [2]]])
+def test_a_list_among_the_settings_does_not_stop_a_flower_client(frameworks_python, model, setting):
+    script = """
+        import flwr.client, flwr.common, wardround.flower
+        class Client(flwr.client.NumPyClient):
+            def fit(self, parameters, config):
+                return [it + config["step"] for it in parameters], 1, {}
+        def client_fn(context: flwr.common.Context):
+            assert len(context.run_config["weights"]) == 2
+            return Client().to_client()
+        wardround.flower.run(client_fn, samples=1)
+    """
+    with Agent.running(script, frameworks_python) as agent:
+        agent.give(model, {"weights": setting, "step": 1})
+        assert agent.update().tolist() == [1] * 5

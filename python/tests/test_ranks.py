@@ -186,6 +186,18 @@ def test_a_scoring_round_has_its_sums_whichever_ranks_add_to_them(model, sharded
         assert json.loads(agent.stream.readline())["kind"] == "sum"
 
 
+def test_scaffold_refuses_shards_before_it_spoils_a_version(model):
+    script = """
+        from wardround.algorithms import scaffold
+        for task in wardround.connect(samples=1, sharded=True):
+            scaffold.correction(task, np.ones(5), samples=3, site=0, folder=str(rank))
+            task.submit(moved(task))
+    """
+    with ranks(script) as agent:
+        agent.give(model, sums={name: {"shape": [9], "limit": 1e9} for name in ("control", "control_change")})
+        assert "sharded=False" in agent.receive()["message"]
+
+
 def test_ranks_that_declare_different_samples_are_told_about_shards(model):
     with ranks("for task in wardround.connect(samples=10 + rank): barrier()") as agent:
         [refusal] = [it for it in map(json.loads, agent.stream) if it["kind"] != "ready"]

@@ -77,6 +77,7 @@ def _next_task(source: _Source, samples: int, sharded: bool) -> Task | None:
     task = Task(turn, model, study, version, round, settings, deadline, privacy, metrics, samples, sums)
     task.pooled = pooled_from(model.pooled)
     task.scoring = message.get("scoring", False)
+    task._adds_up_ranks = sharded and turn.has_ranks
     task._copied = message.get("copied", ())
     return task
 

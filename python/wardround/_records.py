@@ -31,7 +31,7 @@ def to_floats(value: Any, *, missing: float, allows_times: bool = False) -> Floa
 
 
 def read(value: Any, *, allows_times: bool = False) -> tuple[Floats, NDArray[np.bool_]]:
-    """A float64 copy, and which of its values are masked, `NaT` or pandas' `NA`. NaN stays as it is.
+    """A float64 copy, and which of its values are masked, `NaT`, null or pandas' `NA`. NaN stays as it is.
 
     Times come in their array's own unit. So allow them only where nothing but their order matters.
     """
@@ -58,7 +58,13 @@ def read(value: Any, *, allows_times: bool = False) -> tuple[Floats, NDArray[np.
 
 
 def _nullable_gaps(value: Any, shape: tuple[int, ...]) -> NDArray[np.bool_]:
-    """pandas turns the `NA` of its nullable numbers into NaN on their way to NumPy."""
+    """pandas turns the `NA` of its nullable numbers into NaN on their way to NumPy. Arrow can turn the
+    null of a categorical column into one of its categories."""
+    if arrow := sys.modules.get("pyarrow"):
+        if isinstance(value, arrow.Array | arrow.ChunkedArray):
+            return np.asarray(value.is_null(), bool)
+        if isinstance(value, arrow.Table | arrow.RecordBatch):
+            return np.column_stack([_nullable_gaps(column, shape[:1]) for column in value.columns])
     pandas = sys.modules.get("pandas")
     if pandas and isinstance(getattr(value, "dtype", None), pandas.api.extensions.ExtensionDtype):
         return np.asarray(pandas.isna(value))

@@ -17,7 +17,6 @@ import wardround
 from . import _bins
 
 _EXACT_BYTES = 2**20
-_LONGEST_STEP = 1e12
 # The terms of release 0.4.0 have no `edge_ranks`, no gains, and no room for an edge beyond this.
 _LARGEST_WITHOUT_RANKS = np.float32(2**38)
 
@@ -30,8 +29,6 @@ def terms(
         # The tree that is growing, its first node that is not decided, and the rounds left to find the bins.
         "cursor": np.array([0, 1, rounds_for_bins], np.int32),
         "edge_ranks": _halves_of_ranks(_bins.first_edges(columns, bins)),
-        # The same edges as plain numbers, for people. Those beyond 1e12 take several rounds to get there.
-        "edges": np.zeros((columns, bins - 1), np.float32),
         "base_score": np.zeros(1, np.float32),
         # Records below this `bin` of this `column` go left. A node whose bin is 0 is not split.
         "column": np.zeros((trees, 2**depth), np.int16),
@@ -41,10 +38,8 @@ def terms(
         "leaves": np.zeros((trees, 2**depth, 3), np.float32),
         **names,
     }
-    limits = {"default": 1, "edge_ranks": 2**16, "edges": _LONGEST_STEP, "leaves": 1e10}
+    limits = {"default": 1, "edge_ranks": 2**16, "leaves": 1e10}
     limits |= dict.fromkeys(("cursor", "column", "bin"), max(2**15, trees, 2**depth))
-    if not _is_exact(model, "edges"):
-        del model["edges"], limits["edges"]
     finest = {} if _is_exact(model, "leaves") else {"precision": 1e-5, "compact_steps": False}
     return {"model": model, "max_abs_update": limits, **finest}
 
@@ -73,9 +68,8 @@ def edges(forest: wardround.Weights) -> _bins.Edges:
 def set_edges(forest: wardround.Weights, new: _bins.Edges) -> None:
     if "edge_ranks" in forest:
         forest["edge_ranks"][:] = _halves_of_ranks(new)
-    if "edges" in forest:
-        old, reach = forest["edges"].astype(np.float64), 0.99 * _LONGEST_STEP
-        forest["edges"][:] = new.clip(old - reach, old + reach)
+    else:
+        forest["edges"][:] = new
 
 
 def place(forest: wardround.Weights, leaf: int) -> int:

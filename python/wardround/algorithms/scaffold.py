@@ -50,6 +50,11 @@ def correction(
     `gradient` is that of this site's mean loss at `task.weights`, as one flat array. `site` is its own
     number, from 0. Its controls are kept in `folder`, which is as private as its records.
     """
+    if task._adds_up_ranks:
+        raise ValueError(
+            "with sharded=True each rank's control would be added; pass sharded=False to wardround.connect, "
+            "and give it and scaffold.correction the whole site's samples and gradient in every rank"
+        )
     slope = to_floats(gradient, missing=math.nan).ravel()
     [length], limit = task.sums["control"]["shape"], task.sums["control"]["limit"]
     notes = len(slope) + 1

@@ -99,7 +99,10 @@ def result(
                 f"the quartiles of `{name}` are not known yet; the study needs up to "
                 f"{_DIGITS - 1 - model['found'][0]} more rounds"
             )
-        if squares < 1e9 * pooled.sites * _wide.RESOLUTION and (total or spread):
+        rounding = pooled.sites * _wide.RESOLUTION
+        # The centre lacks its last digit, so even equal values are a little way from it.
+        is_constant = (squares + rounding) / count <= (1e-13 * centres[index]) ** 2
+        if squares < 1e9 * rounding and (total or spread) and not is_constant:
             raise ValueError(f"the values of `{name}` differ by under about 1e-17; use a smaller unit")
         table[name]["mean"] = float(centres[index] + total / count)
         table[name]["deviation"] = math.sqrt(max(squares - total**2 / count, 0) / (count - 1))

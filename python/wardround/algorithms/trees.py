@@ -83,11 +83,13 @@ def boost(inputs: Any, labels: ArrayLike) -> None:
     for task in wardround.connect(samples=len(y)):
         forest, sums = task.weights, np.zeros(task.sums["histograms"]["shape"])
         records = records or _Records(_checked(inputs, task), y)
-        if task.pooled is None:
-            sums.flat[:2] = len(y), y.sum()
-        else:
+        if task.pooled:
             _grow(forest, task.pooled["histograms"], task.settings)
+        # A study that goes on from another's forest has no totals at first, but has the base score.
+        if forest["base_score"][0]:
             _fill(sums, forest, records)
+        else:
+            sums.flat[:2] = len(y), y.sum()
         task.add(histograms=sums)
         task.submit(forest)
 

@@ -6,6 +6,7 @@ records into which Flower packs `FitIns` and `EvaluateIns`. In both cases its mo
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import inspect
 import time
@@ -56,13 +57,24 @@ class ClientAppAdapter:
         if len(context.state) > 0:
             warn_once("context.state is emptied after each round, so that no round can affect the next")
 
+    def _config_record(self, task: Task) -> ConfigRecord:
+        """Flower refuses a mixed list in a message, and any list in one for a `client_fn`."""
+        record = ConfigRecord()
+        for key, value in _flatten(config(task)).items():
+            if not (self._wraps_client_fn and isinstance(value, list)):
+                with contextlib.suppress(TypeError):
+                    record[key] = value
+            if key not in record:
+                warn_once(f"Flower's config cannot hold the setting `{key}`; read it from context.run_config")
+        return record
+
     def _ask(self, kind: str, task: Task, context: Context) -> RecordDict:
         is_list = self._wraps_client_fn or self._options.names is not None
         order = self._options.order(task) if is_list else task.weights
         prefix = {"train": "fitins", "evaluate": "evaluateins"}[kind]
         keys = (f"{prefix}.parameters", f"{prefix}.config") if self._wraps_client_fn else ("arrays", "config")
         arrays = ArrayRecord({name: Array(task.weights[name]) for name in order})
-        content = RecordDict({keys[0]: arrays, keys[1]: ConfigRecord(_flatten(config(task)))})
+        content = RecordDict({keys[0]: arrays, keys[1]: self._config_record(task)})
         metadata = Metadata(0, "", 0, 0, "", str(task.step + 1), time.time(), DEFAULT_TTL, kind)
         try:
             reply = self._app(Message(content=content, metadata=metadata), context)

@@ -1,0 +1,13 @@
+# An Arrow table's missing values were counted as a category
+
+**Who found it.** An independent test of the clients (ZB7).
+
+**How it showed.** Table 1 of a categorical coma score had no missing values and a median of 12. The truth was 358 missing and a median of 9.
+
+**The cause.** NumPy gets one of the categories for each null of such a column from pyarrow 27.
+
+**The fix.** The one function that reads records asks an Arrow array or table itself for its nulls.
+
+**The test** is `test_the_nulls_of_arrow_are_missing_even_if_numpy_gets_a_category_for_them`.
+
+**The cost.** None. The test has a stand-in for pyarrow, and we ran the original case with the real one.
