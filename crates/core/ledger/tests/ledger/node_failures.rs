@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use wardround_fixtures::CurrentStudy;
 use wardround_ledger::{Decision, Outcome};
-use wardround_protocol::{Settings, Stage, Steering, Timing};
+use wardround_protocol::{RoundLimits, Settings, Stage, Steering, Timing};
 
 use crate::late_sites::timed;
 use crate::rig::*;
@@ -79,4 +79,38 @@ fn assert_allows_for_a_silent_node(rig: &Rig, from: Duration) {
     assert_eq!(leader.within(from, rig), None);
     (leader.alive, leader.node_failed_at) = (boot_ids(&[0, 1]).into_iter().collect(), Some(from));
     assert_eq!(leader.within(Timing::default().failover(), rig), None);
+}
+
+/// The last site has trained in time. Its node fails, and so does each next one before the site has sent its upload there.
+#[test]
+fn a_site_gets_the_time_to_leave_each_of_five_nodes_that_fail_in_a_round() {
+    let mut rig = timed(Rig::new(), Duration::from_secs(600));
+    // At the default `inclusion`, the last of so few sites would be worth a longer wait anyway.
+    let settings = Settings { inclusion_hundredths: 1, ..rig.ledger.study().unwrap().settings().clone() };
+    assert_eq!(rig.steer(Steering::Amend(settings)), Outcome::Done);
+    rig.play_until(Stage::Upload);
+    rig.accept(0..INVITED - 1);
+    let mut leader = Leader::new(0..INVITED);
+    for fails_at in [599, 670, 740, 810, 880].map(Duration::from_secs) {
+        assert_eq!(leader.within(fails_at - leader.now, &rig), None);
+        leader.node_failed_at = Some(fails_at);
+    }
+    // A site needs 44 s to notice a failure and to move.
+    let decided = leader.within(Duration::from_secs(44), &rig);
+    assert!(decided.is_none(), "{decided:?}");
+}
+
+/// Three sites of twelve need 180 s for their transfers, and say so.
+#[test]
+fn the_first_round_waits_for_a_region_with_thin_links() {
+    let with_limits = Rig::signed(12, 9, |charter| charter.round_limits = Some(RoundLimits::default()));
+    let (mut rig, mut leader) = (timed(with_limits, Duration::from_secs(100)), Leader::new(0..12));
+    leader.transfers_s = vec![180; 3];
+    rig.play_until(Stage::Upload);
+    rig.accept(3..12);
+    while let (_, decision @ Decision::SetDeadline(_)) = leader.next(&rig) {
+        rig.order(decision);
+    }
+    let closed_at = leader.now.as_secs();
+    assert!(closed_at >= 180, "it closed after {closed_at} s");
 }

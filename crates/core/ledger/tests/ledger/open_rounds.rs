@@ -74,7 +74,7 @@ fn a_site_that_only_claims_many_records_does_not_hold_a_round_for_five_boxes() {
 /// The last site has trained in time. Its node fails, and so does each next one before the site has sent its upload there.
 #[test]
 #[should_panic(expected = "known issue: punctual-site-left-out")]
-fn a_site_gets_the_time_to_leave_the_third_node_that_fails_in_a_round() {
+fn a_site_gets_the_time_to_leave_the_sixth_node_that_fails_in_a_round() {
     let mut rig = timed(Rig::new(), Duration::from_secs(600));
     // At the default `inclusion`, the last of so few sites would be worth a longer wait anyway.
     let settings = Settings { inclusion_hundredths: 1, ..rig.ledger.study().unwrap().settings().clone() };
@@ -82,27 +82,11 @@ fn a_site_gets_the_time_to_leave_the_third_node_that_fails_in_a_round() {
     rig.play_until(Stage::Upload);
     rig.accept(0..INVITED - 1);
     let mut leader = Leader::new(0..INVITED);
-    for fails_at in [599, 670, 740].map(Duration::from_secs) {
+    for fails_at in [599, 670, 740, 810, 880, 950].map(Duration::from_secs) {
         assert_eq!(leader.within(fails_at - leader.now, &rig), None);
         leader.node_failed_at = Some(fails_at);
     }
     // A site needs 44 s to notice a failure and to move.
     let decided = leader.within(Duration::from_secs(44), &rig);
     assert!(decided.is_none(), "known issue: punctual-site-left-out: {decided:?}");
-}
-
-/// Three sites of twelve need 180 s for their transfers, and say so. From the second round on, they are awaited.
-#[test]
-#[should_panic(expected = "known issue: punctual-site-left-out")]
-fn the_first_round_waits_for_a_region_with_thin_links() {
-    let with_limits = Rig::signed(12, 9, |charter| charter.round_limits = Some(RoundLimits::default()));
-    let (mut rig, mut leader) = (timed(with_limits, TIME_BOX), Leader::new(0..12));
-    leader.transfers_s = vec![180; 3];
-    rig.play_until(Stage::Upload);
-    rig.accept(3..12);
-    while let (_, decision @ Decision::SetDeadline(_)) = leader.next(&rig) {
-        rig.order(decision);
-    }
-    let closed_at = leader.now.as_secs();
-    assert!(closed_at >= 180, "known issue: punctual-site-left-out: it closed after {closed_at} s");
 }
