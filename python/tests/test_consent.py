@@ -171,6 +171,21 @@ def test_the_agents_of_a_series_notice_that_a_restore_has_taken_back_a_finished_
     assert mishaps.run("report --kit a --offline")["studies"]["test-1"]["bytes_sent"]["masked_updates"] > 0
 
 
+def test_so_they_do_if_the_next_run_was_started_before_the_backup(mishaps):
+    mishaps.start_nodes()
+    mishaps.enrol_sites(SITES)
+    sign(mishaps, "charter", runs=2)
+    for run in (1, 2):
+        mishaps.operate(f"study start charter.toml --charter charter.json --run {run}")
+    mishaps.operate("study pause --study test-2")
+    mishaps.operate("cluster backup backup")
+    mishaps.start_agents(*SITES, options="--study test")
+    wait_for(lambda: all("study=test-2" in mishaps.log(site) for site in SITES), "the end of run 1")
+    mishaps.restore()
+    assert [mishaps.processes[site].wait(TIMEOUT_S) for site in SITES] == [1, 1, 1]
+    assert "a.state/test-1" in mishaps.run("enrol accept-restore --state a.state")["evidence"]
+
+
 def test_an_admission_of_another_alliance_or_member_leaves_a_kit_as_it_is(alliance):
     alliance.admit("a")
     alliance.run("alliance create --root other --node https://127.0.0.1:1")

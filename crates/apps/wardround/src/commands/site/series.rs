@@ -120,12 +120,12 @@ impl Runs<'_> {
         Ok(studies.unwrap_or_default())
     }
 
-    /// Returns once `own` has lost its place: another run was started first, or `own` has ended and been extended while the
-    /// agent was cut off.
+    /// Returns once `own` has lost its place: another run was started first, a restore has taken back the end of an earlier
+    /// run, or `own` has ended and been extended while the agent was cut off.
     async fn until_another_is_next(&mut self, own: &Name, mut turn: Option<u64>) -> Result<Option<Next>> {
         loop {
             match turn {
-                Some(turn) => self.until_started_again(own, turn).await?,
+                Some(turn) => self.until_order_may_have_changed(own, turn).await?,
                 None => sleep(ASK_EVERY).await,
             }
             match self.next().await? {
@@ -135,13 +135,14 @@ impl Runs<'_> {
         }
     }
 
-    async fn until_started_again(&mut self, run: &Name, turn: u64) -> Result<()> {
+    async fn until_order_may_have_changed(&mut self, run: &Name, turn: u64) -> Result<()> {
         loop {
             sleep(CHECK_EVERY).await;
             match self.client.studies().await {
                 Ok(all) if all.iter().any(|it| it.study.as_ref() == Some(run) && it.turn > turn) => {
                     return Ok(());
                 }
+                Ok(all) if !self.ended.are_all_over(&all) => return Ok(()),
                 Ok(_) => {}
                 Err(_) => self.client = client(self.kit)?,
             }
