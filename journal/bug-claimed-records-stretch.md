@@ -6,6 +6,6 @@
 
 **The cause.** A site with 30% of the records is worth waiting for, and nobody can check a sample count.
 
-**What a fix would take.** The root would have to sign each site's size, or a site would have to earn its wait by delivering, which leaves out a large hospital that is only slow. Neither was built. `max_samples` limits the claim.
+**Why no rule for waiting can end it.** Take an honest hospital with that many records, which delivers after nine boxes. Until then it sends exactly what the liar sends. A rule that closes on the liar sooner therefore leaves a third of the records out of every version. Only outside knowledge tells them apart, such as a size that the root signs for each site, and that would be a new term of the charter. `max_samples` limits the claim, and the wait stays within the promised ten boxes.
 
 **The test.** `a_site_that_only_claims_many_records_does_not_hold_a_round_for_five_boxes` in [`ledger/open_rounds.rs`](../crates/core/ledger/tests/ledger/open_rounds.rs).

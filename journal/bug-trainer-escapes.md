@@ -50,4 +50,8 @@ Before Linux 6.12, with Landlock alone, a trainer can send signals to its user's
 A seccomp filter protects the one process that cleans up after it. That cannot protect the agent, since a signal can also be sent to the id of any of its threads, and the filter cannot tell those from the trainer's own workers.
 Refusing all signals would break data loaders and `multiprocessing`.
 
+**What failed.** We built a prototype in which the filter hands each `kill` to a supervising process, by `SECCOMP_RET_USER_NOTIF`. That process allows the call only if its target is in the trainer's process group. It did refuse a signal to the parent.
+But a call that waits for its supervisor can be interrupted, even with `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV`, and no program expects that of `kill`. A Python script with a handler for `SIGCHLD`, as PyTorch's data loader installs, killed eight workers in a row. On a busy machine it got `InterruptedError` in 151 of 300 runs, and in none without the supervisor.
+That would crash honest trainers, to stop a hostile one from doing what it can also do by not training. We dropped it.
+
 **The test.** `test_under_the_landlock_of_linux_5_19_a_trainer_cannot_signal_its_agent` is expected to fail.
