@@ -1,24 +1,26 @@
-# An aggregator that lies can keep the sites that poll it out of every round
+# An aggregator that forges an invitation can stop the sites that poll it
 
-**This bug is open.** It needs an aggregator in other hands. If the quorum needs one of its sites, the study stands still, and nothing names the aggregator. No saved version is wrong, and no update is shown.
+**This bug is open** for the lies under "What is left". It needs an aggregator in other hands. No saved version is wrong, and no update is shown.
 
-**How it showed.** In [a review](attacking-sides-and-aggregators.md), a real agent polled a scripted aggregator that answered every poll with no news. After half an hour of virtual time, the site had not heard of a round that both replicas would have told it about.
+**How it showed.** In [a review](attacking-sides-and-aggregators.md) (K57), a real agent polled a scripted aggregator that answered every poll with no news. After half an hour of virtual time, the site had not heard of a round that both replicas would have told it about. Such an aggregator could also tell a site that it was revoked or that the study had finished, or list itself as a replica.
 
-**The cause.** The replicas believe nothing that an aggregator says, but a site believes whichever node it polls, and leaves it only when it fails. Every node has the cluster key, so a signature would not tell them apart.
-From reading the code, such an aggregator can also:
+**The cause.** The replicas believe nothing that an aggregator says, but a site believed whichever node it polled, and left it only when it failed. Every node has the cluster key, so a signature would not tell them apart.
 
-- hide an inquest's question or swallow the reply, so that an honest site is suspended. It cannot open that inquest itself;
-- tell a site that it is revoked or that the study has finished, so that its agent exits;
-- send a list of nodes in which it is a replica. The site then takes its receipts and its word on the audit log, and can be stopped with evidence of a fork.
+**The fix** is in [`failover/aggregators.rs`](../crates/io/client/src/failover/aggregators.rs).
 
-**What is fixed.** A site takes an upload's receipt or refusal, and the word that a line or a version is gone, only from a node that it knows as a replica.
+- A site takes these only from a replica: an upload's verdict, a refusal that shuts it out, the end of its study, another charter, and any sign of a changed history.
+- It asks an aggregator for the list of nodes only if no replica answers.
+- If it has had no receipt for five minutes, it asks a replica whether it is invited. If it is, and still has no receipt when it should, it moves to a replica for two hours and says so in its log. We go by receipts and not by cursors, because a liar can pass on the true cursor without the events, or swallow the site's messages.
 
-| A cure for the rest | Why it is not built |
-|---|---|
-| Ask a replica now and then, and leave an aggregator that is behind | A liar can pass on the true cursor and leave out the events |
-| Leave an aggregator after any round that did not count the site | It is the most promising. The site must hear of that round from a replica, and take lists of nodes only from replicas |
-| Give aggregators no cluster key, and have a replica sign each answer | It changes the kits and the messages, and signing every answer gives the replicas their load back |
+**The cost** is one or two polls at a replica every five minutes for each such site. A site that misses a round for its own reasons also moves. An agent that can reach no replica no longer ends with its study.
 
-Until then, stop the aggregator, remove it, and rotate the cluster key.
+**What is left.**
 
-**The test** is `a_site_joins_a_round_that_its_aggregator_hides` in [`open_bugs.rs`](../crates/apps/site/tests/agent/open_bugs.rs).
+- A forged invitation to a later version or round makes the site take the next true one for a changed history, and stop. Only a replica's signature on each invitation would end that, for which aggregators would need a key of their own.
+- A liar can list itself as a replica while the site reaches none.
+- It can hide that a site is online. A study with sites to spare then does not invite that site.
+- It costs its sites a round or two each time that they return to it.
+
+So stop such an aggregator, remove it, and rotate the cluster key.
+
+**The tests** of the fix are in [`aggregators.rs`](../crates/apps/site/tests/agent/aggregators.rs). `a_forged_invitation_from_an_aggregator_does_not_stop_the_site_at_the_next_true_one` in [`open_bugs.rs`](../crates/apps/site/tests/agent/open_bugs.rs) is expected to fail.

@@ -1,4 +1,4 @@
-# A site that missed the end of a stopped study refuses its last version
+# With a low quorum, sites refuse the last version of a study that was stopped in mid-round
 
 **This bug is open** for the sites that are listed under "What is left". It is fixed for the others.
 
@@ -15,14 +15,17 @@ Independent reviews [got a site's exact update from both](bug-restored-cluster-f
 Suppose that the cluster has forgotten a sum. Of its sites, at most the `h - t` spare holders and those without a seat can be unaware of it. All others go on refusing, and so are in the difference with any later sum. The agent checks in each round that they would be at least three, or that at most one site can be unaware.
 This does not bind a coordinator that lies, which [has easier ways](../docs/threat-model.md) to two sums on one model.
 
+**An agent that ends before its study** leaves that knowledge in the kit, in the file `unopened-STUDY`. It writes the file when it masks, and removes it durably when it hears of the round's seal, which is before it could release a share. The next study's agent finds the file, and asks a replica whether the old study has ended with no sum on that model. If so, it frees the model, and marks the file so that an agent of the old study would first erase its round's secrets.
+We had rejected such a note, because an old copy of it would deny a release. But it lies in the same kit as the record of models, and a copy that is a few minutes older forgets the model altogether.
+
 **What is left.** A site keeps the model on its record in these cases, in which it cannot know enough:
 
-- Its agent was restarted after its first upload for that model, or never heard of the study's end. A note on the disk would cover a restart, but an old copy of that disk would deny a release that has happened.
+- Its agent was ended after it had heard of a seal on that model, and before its next upload or the study's end.
 - It had no seat among the holders, which happens in rounds of over 128 sites.
 - The quorum was so low that the holders could have opened a sum with hardly any of its own sites, as with 4 of 6, 5 of 8 or 7 of 12 sites.
 
 Run `study pause --at-version N`, and wait for that version before `study stop`. If it is too late for that, sign the next study with `accepted_risks = ["same_model"]`, as `status` advises. That reveals nothing if no sum was opened on the model, in any cluster.
 
-**The tests** are in [`test_same_model.py`](../python/tests/test_same_model.py). `test_a_study_starts_from_the_last_version_of_one_that_was_stopped_in_mid_round` has 3, 4, 5 and 12 unequal sites. The next test is the expected failure, and in the one after it the nodes forget a sum.
+**The tests** are in [`test_same_model.py`](../python/tests/test_same_model.py). `test_a_study_starts_from_the_last_version_of_one_that_was_stopped_in_mid_round` has 3, 4, 5 and 12 unequal sites. The next test kills the agents first. `test_so_it_does_if_the_quorum_was_low` is the expected failure, and in the test after it the nodes forget a sum.
 
-**The cost** is one more field in the answer to a poll, and one more line in the kit's record when such a study ends.
+**The cost** is one more field in the answer to a poll, and one more line in the kit's record when such a study ends. In each round a site also makes and removes one small file, with one sync of the kit's folder.

@@ -124,17 +124,32 @@ def test_a_study_starts_from_the_last_version_of_one_that_was_stopped_in_mid_rou
     assert not sites_that_refuse_the_first_model(scripted, scripted.sites)
 
 
-@known_issue("stop-blocks-next-study")
-def test_so_it_does_if_the_agents_were_ended_before_the_study(scripted):
-    begin_a_round_that_waits(scripted, 4, 4)
+@pytest.mark.parametrize(("sites", "quorum"), [(3, 3), (5, 4), (12, 8)])
+@pytest.mark.parametrize("are_restarted", [False, True])
+def test_so_it_does_if_the_agents_were_ended_before_the_study(scripted, sites, quorum, are_restarted):
+    begin_a_round_that_waits(scripted, sites, quorum)
     scripted.end(*scripted.sites)
+    if are_restarted:
+        scripted.start_agents(*scripted.sites)
+        wait_for(lambda: len(scripted.audit("accepted")) == 2 * (quorum - 1), "the next round's uploads")
+        scripted.end(*scripted.sites)
     scripted.operate("study stop")
-    refusing = sites_that_refuse_the_first_model(scripted, scripted.sites[:3])
+    assert not sites_that_refuse_the_first_model(scripted, scripted.sites)
+
+
+@known_issue("stop-blocks-next-study")
+def test_so_it_does_if_the_quorum_was_low(scripted):
+    begin_a_round_that_waits(scripted, 6, 4)
+    stop_and_wait(scripted)
+    refusing = sites_that_refuse_the_first_model(scripted, scripted.sites)
     promise(not refusing, "the sites withdrew, although no sum was opened on that model")
 
 
-def test_the_sites_keep_a_model_if_the_cluster_stops_a_round_whose_sum_it_has_forgotten(scripted):
-    """The nodes' disks and kits go back to the middle of the round, while the agents go on running."""
+@pytest.mark.parametrize("are_agents_ended", [False, True])
+def test_the_sites_keep_a_model_if_the_cluster_stops_a_round_whose_sum_it_has_forgotten(
+    scripted, are_agents_ended
+):
+    """The nodes' disks and kits go back to the middle of the round."""
     begin_a_round_that_waits(scripted, 4, 4)
     folders = [scripted.folder / f"{kind}-{node}" for kind in ("data", "node") for node in NODES]
     scripted.end(*(f"node-{node}" for node in NODES))
@@ -143,6 +158,7 @@ def test_the_sites_keep_a_model_if_the_cluster_stops_a_round_whose_sum_it_has_fo
     scripted.start_nodes()
     scripted.write("notes/go", "")
     wait_for(lambda: scripted.audit("saved"), "the version")
+    scripted.end(*scripted.sites * are_agents_ended)
     scripted.end(*(f"node-{node}" for node in NODES))
     for folder in folders:
         lose_memory(folder)
@@ -153,7 +169,7 @@ def test_the_sites_keep_a_model_if_the_cluster_stops_a_round_whose_sum_it_has_fo
         scripted.start_node(node, "--trust-disk")
     scripted.operate("cluster wait")
     stop_and_wait(scripted)
-    assert "the study has ended" in scripted.log("s0") and not scripted.audit("saved")
+    assert (are_agents_ended or "the study has ended" in scripted.log("s0")) and not scripted.audit("saved")
     assert sites_that_refuse_the_first_model(scripted, scripted.sites[:3])
 
 

@@ -1,9 +1,9 @@
 //! The agent's loop: feeds the state machine, and runs each effect as a task whose result is the next input.
 
-use std::mem;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{io, mem};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -17,8 +17,8 @@ use wardround_identity::{Approval, Digest, Name, Time, codec};
 use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{
-    Charter, Cursor, KeepUp, KeptVersions, Poll, SiteEvent, SiteEvents, SiteMessage, Stage, Withdrawal,
-    WithdrawalCause, Work,
+    Charter, Cursor, KeepUp, KeptVersions, Poll, SiteEvent, SiteEvents, SiteMessage, Stage, Version,
+    Withdrawal, WithdrawalCause, Work,
 };
 use wardround_trainer::Trainer;
 use zeroize::Zeroizing;
@@ -74,6 +74,8 @@ pub(super) struct Driver<T, L> {
     kept_versions: KeptVersions,
     used_models: Option<UsedModels>,
     unopened: Unopened,
+    /// Whether the kit may have a note that the present model is unopened.
+    may_have_note: bool,
 }
 
 /// All that the agent keeps on disk.
@@ -118,6 +120,8 @@ impl<T: Trainer, L: Link> Driver<T, L> {
     ) -> Self {
         let Records { store, kept_upload, receipts, evidence, spending, used_models, space } = records;
         let uplink = Uplink::default();
+        let noted =
+            used_models.as_ref().and_then(|it| it.resume(&it.note(&approval.study, approval.charter)));
         Self {
             hold: nodes.timing.delayed_answer(),
             nodes: Arc::new(nodes),
@@ -148,7 +152,8 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             round_began: Instant::now(),
             kept_versions: KeptVersions::default(),
             used_models,
-            unopened: Unopened::default(),
+            unopened: Unopened::after(noted),
+            may_have_note: true,
         }
     }
 
@@ -183,7 +188,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
                 if let Some(kept) = site_events.kept_versions.take() {
                     self.kept_versions = kept;
                 }
-                self.free_unopened_model(site_events).await;
+                self.free_unopened_model(site_events).await?;
                 self.check_other_studies(site_events)?;
                 self.check_approval(site_events).await?;
                 self.policy_filter.filter(&site, site_events);
@@ -249,12 +254,36 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         }
     }
 
-    async fn free_unopened_model(&mut self, site_events: &SiteEvents) {
-        if let Some((finding, record)) = self.unopened.hear(site_events).zip(self.used_models.clone())
+    async fn free_unopened_model(&mut self, site_events: &SiteEvents) -> Result<(), Stopped> {
+        let finding = self.unopened.hear(site_events);
+        let Some(record) = self.used_models.clone() else { return Ok(()) };
+        let is_sealed = (Stage::Confirm..Stage::Ended).contains(&site_events.cursor.stage);
+        if (finding.is_some() || is_sealed || site_events.finished) && mem::take(&mut self.may_have_note) {
+            let (note, has_ended) =
+                (record.note(&self.approval.study, self.approval.charter), site_events.finished);
+            blocking(move || match note.is_freed() && !has_ended {
+                true => {
+                    Err(io::Error::other("another study has taken this one's model; start the agent again"))
+                }
+                false => note.remove(),
+            })
+            .await?;
+        }
+        if let Some(finding) = finding
             && let Some(line) = record.settle(finding)
             && let Err(error) = blocking(move || record.append(&line)).await
         {
             warn!(%error, "the kit cannot record that the study's last model is unused, so the site will refuse it in others");
+        }
+        Ok(())
+    }
+
+    /// Without the note the site only refuses more, so a failure to write it is no reason to stop.
+    async fn note_unopened_model(&mut self) {
+        if let Some((record, model)) = self.used_models.clone().zip(self.unopened.model()) {
+            let note = record.note(&self.approval.study, self.approval.charter);
+            self.may_have_note = true;
+            _ = blocking(move || record.leave(&note, model)).await;
         }
     }
 
@@ -322,6 +351,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             }
             Effect::Prepare(job) => self.run_job(self.round.over.clone(), self.jobs.clone().prepare(job)),
             Effect::Mask(job) => {
+                self.note_unopened_model().await;
                 let keeping = self.kept_upload.begin(job.round(), job.word_bytes()).await;
                 self.run_job(self.round.over.clone(), self.jobs.clone().mask(job, keeping));
             }
@@ -370,19 +400,21 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             Seen { round: poll.after.round, version: site.last_base(), receipts: self.receipts.clone() };
         let evidence = self.evidence.clone();
         let trainer_ready = self.trainer_ready.clone();
+        let (approval, last_base) = (self.approval.clone(), site.last_base());
         let resting = poll.resting || site.open_round().is_none();
         let waits_for_hours = trainer_ready.is_cancelled() && !pause.is_zero();
         self.spawn(async move {
             if waits_for_hours {
                 sleep(pause).await;
             }
+            let is_final = |news: &SiteEvents| could_stop_the_agent(news, &approval, last_base);
             let without_trainer = async {
                 sleep(pause).await;
-                nodes.site_events(Poll { resting, next_key: None, ..poll }, hold).await
+                nodes.trusted_site_events(Poll { resting, next_key: None, ..poll }, hold, is_final).await
             };
             let site_events = match trainer_ready.run_until_cancelled(without_trainer).await {
                 Some(site_events) => site_events?,
-                None => nodes.site_events(poll, hold).await?,
+                None => nodes.trusted_site_events(poll, hold, is_final).await?,
             };
             seen.check(site_events.cursor.round, &nodes, &evidence).await?;
             Ok(Some(Input::SiteEvents(site_events)))
@@ -580,6 +612,23 @@ pub(super) async fn until_ready(
     // `wardround dev` recognizes this line by its field `samples`.
     info!(%site, %study, %charter, samples, "the trainer is ready; waiting for an invitation");
     samples
+}
+
+/// Whether this news would end the study, or show another charter or a changed history. Only a replica is believed on those.
+fn could_stop_the_agent(news: &SiteEvents, approval: &Approval, last_base: Option<Version>) -> bool {
+    let goes_back = |told: Version| {
+        last_base.is_some_and(|seen| {
+            let is_other_model = (told.hash, told.bytes) != (seen.hash, seen.bytes);
+            told.number < seen.number
+                || told.step() < seen.step()
+                || told.step() == seen.step() && is_other_model
+        })
+    };
+    let is_strange = |event: &SiteEvent| matches!(event, SiteEvent::Invited(it) if it.charter.body.digest() != approval.charter || goes_back(it.base));
+    news.finished
+        || news.behind
+        || news.other_studies.iter().any(|(name, _)| *name == approval.study)
+        || news.events.iter().any(is_strange)
 }
 
 /// Takes a round that the site has not joined out of the site events, and returns whether there was one. The cursor is

@@ -104,6 +104,7 @@ impl<L: Link> Uploader<L> {
                 Some(Ending::Accepted(receipt)) => match self.receipts.verify(*receipt, upload) {
                     Ok(receipt) => {
                         self.nodes.note_upload_time(stopwatch.arrived());
+                        self.nodes.note_receipt(round);
                         info!(round, "the update was accepted");
                         return self.receipts.keep(receipt).await.map(|()| None);
                     }

@@ -1,7 +1,8 @@
 //! A site whose own node is an aggregator that lies.
 
 use tokio::time::sleep;
-use wardround_protocol::SMALL_UPLOAD_BYTES;
+use wardround_protocol::{Refusal, SMALL_UPLOAD_BYTES, Stage};
+use wardround_site::Stopped;
 
 use crate::fake::{Lie, Request};
 use crate::play::Play;
@@ -44,4 +45,57 @@ async fn an_aggregator_that_denies_a_receipt_does_not_stop_the_site() {
     sleep(SECOND).await;
     rig.state().finished = true;
     rig.exit().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_site_joins_a_round_that_its_aggregator_hides() {
+    for lie in [Lie::HidesEvents, Lie::DropsEvents] {
+        let (rig, _) = behind_a_liar(Play::new(), lie).await;
+        rig.announce(Stage::Keys, [rig.play.invitation()]);
+        sleep(1800 * SECOND).await;
+        // A site that has the round's cursor does not ask for its events again.
+        assert_eq!(rig.state().messages.is_empty(), lie == Lie::DropsEvents);
+        takes_part_in_the_next_round(rig).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_site_leaves_an_aggregator_that_swallows_its_messages() {
+    let (rig, _) = behind_a_liar(Play::new(), Lie::SwallowsMessages).await;
+    rig.announce(Stage::Keys, [rig.play.invitation()]);
+    sleep(1800 * SECOND).await;
+    takes_part_in_the_next_round(rig).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_replica_can_end_a_sites_study_or_revoke_it() {
+    for lie in [Lie::EndsTheStudy, Lie::RevokesTheSite] {
+        let (mut rig, aggregator) = behind_a_liar(Play::new(), Lie::DeniesReceipts).await;
+        rig.state().nodes[aggregator].lie = Some(lie);
+        sleep(60 * SECOND).await;
+        rig.upload().await;
+        rig.state().refusal = Some(Refusal::Revoked);
+        assert!(matches!(rig.exit().await, Err(Stopped::ShutOut(Refusal::Revoked))));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_site_stays_at_its_aggregator_while_a_round_waits_for_others_and_returns_after_missing_one() {
+    let (mut rig, aggregator) = behind_a_liar(Play::new(), Lie::DeniesReceipts).await;
+    rig.upload().await;
+    sleep(1800 * SECOND).await;
+    assert_eq!(rig.state().last_held, Some(aggregator));
+    rig.next_round();
+    rig.invite().await;
+    sleep(1800 * SECOND).await;
+    assert_ne!(rig.state().last_held, Some(aggregator));
+    rig.next_round();
+    rig.upload().await;
+    sleep(7200 * SECOND).await;
+    assert_eq!(rig.state().last_held, Some(aggregator));
+}
+
+async fn takes_part_in_the_next_round(mut rig: Rig) {
+    rig.next_round();
+    rig.upload().await;
 }

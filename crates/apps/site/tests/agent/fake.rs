@@ -95,6 +95,14 @@ pub enum Lie {
     DeniesReceipts,
     /// It answers every poll as if nothing had happened.
     HidesEvents,
+    /// It passes on the true cursor, but no event.
+    DropsEvents,
+    /// It takes the site's messages, and passes none on.
+    SwallowsMessages,
+    EndsTheStudy,
+    RevokesTheSite,
+    /// Its invitations name a version that the study has not reached.
+    ForgesInvitations,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -158,7 +166,8 @@ impl FakeNode {
         if state.nodes[self.id].has_stepped_aside && request != Request::Poll {
             return Err(broken());
         }
-        state.refusal.map_or(Ok(()), |reason| Err(Error::Refused { reason, seq: None }))
+        let lie = (state.nodes[self.id].lie == Some(Lie::RevokesTheSite)).then_some(Refusal::Revoked);
+        state.refusal.or(lie).map_or(Ok(()), |reason| Err(Error::Refused { reason, seq: None }))
     }
 
     /// Takes `time`, and however long the node is paused.
@@ -215,11 +224,17 @@ impl Link for FakeNode {
         let cursor = if state.nodes[self.id].lie == Some(Lie::HidesEvents) { after } else { state.cursor };
         let is_told = |at: &Cursor| cursor == state.cursor && at.round == cursor.round;
         let unheard = state.events.iter().filter(|(at, _)| *at > after && is_told(at));
-        let events = unheard.map(|(_, event)| event.clone()).collect();
+        let lie = state.nodes[self.id].lie;
+        let mut events = Vec::from_iter(unheard.map(|(_, event)| event.clone()));
+        match (lie, events.first_mut()) {
+            (Some(Lie::DropsEvents), _) => events.clear(),
+            (Some(Lie::ForgesInvitations), Some(SiteEvent::Invited(it))) => it.base.number += 1,
+            _ => {}
+        }
         Ok(SiteEvents {
             cursor,
             events,
-            finished: state.finished,
+            finished: state.finished || lie == Some(Lie::EndsTheStudy),
             behind: false,
             stepped_aside: state.nodes[self.id].has_stepped_aside,
             pending_questions: Some(state.pending_questions.clone()),
@@ -236,6 +251,9 @@ impl Link for FakeNode {
 
     async fn send(&self, message: &SiteMessage) -> Result<(), Error> {
         self.arrive(Request::Send).await?;
+        if self.is(|node| node.lie == Some(Lie::SwallowsMessages)) {
+            return Ok(());
+        }
         if self.cluster.state().takes_no_messages {
             return Err(broken());
         }

@@ -24,10 +24,13 @@ async fn the_coordinator_cannot_tell_that_one_sites_update_was_out_of_range() {
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: aggregator-holds-its-sites")]
-async fn a_site_joins_a_round_that_its_aggregator_hides() {
-    let (rig, _) = behind_a_liar(Play::new(), Lie::HidesEvents).await;
+async fn a_forged_invitation_from_an_aggregator_does_not_stop_the_site_at_the_next_true_one() {
+    let (mut rig, aggregator) = behind_a_liar(Play::new(), Lie::ForgesInvitations).await;
+    rig.invite().await;
+    rig.state().nodes[aggregator].lie = None;
+    rig.next_round();
     rig.announce(Stage::Keys, [rig.play.invitation()]);
-    sleep(1800 * SECOND).await;
-    let has_answered = !rig.state().messages.is_empty();
-    assert!(has_answered, "known issue: aggregator-holds-its-sites: it has not heard of it in half an hour");
+    sleep(60 * SECOND).await;
+    let has_stopped = rig.path("evidence.json").exists();
+    assert!(!has_stopped, "known issue: aggregator-holds-its-sites: it blames the coordinator");
 }

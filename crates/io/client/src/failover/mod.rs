@@ -11,6 +11,7 @@
 //! - A `Client` has no poll and no task of its own. It gives each try a time limit, and gives up after its timeout.
 
 mod addresses;
+mod aggregators;
 mod allowance;
 mod backoff;
 mod link;

@@ -71,6 +71,8 @@ pub(super) struct Learned {
     pub failed_back: bool,
     /// The node that got the last long poll.
     pub last_polled: Option<usize>,
+    /// The last round in which the site's upload was accepted.
+    pub last_receipt: u64,
 }
 
 impl<L: Link> Nodes<L> {
@@ -118,11 +120,13 @@ impl<L: Link> Nodes<L> {
     }
 
     /// Asks one node after another who the nodes are, until one answers. Even a node that was removed does.
+    /// Aggregators come last, since one could list itself as a replica.
     pub(crate) async fn follow_the_cluster(&self) {
         if self.addresses.are_pinned() {
             return;
         }
-        let candidates = self.picker().candidates();
+        let mut candidates = self.picker().candidates();
+        candidates.sort_by_key(|&node| self.addresses.is_aggregator(node));
         for node in candidates {
             if let Ok(Some(cluster_config)) =
                 timeout(self.allowance(), self.link(node).cluster_config()).await
@@ -139,7 +143,7 @@ impl<L: Link> Nodes<L> {
         error: Error,
         backoff: &mut Backoff,
     ) -> Result<Setback, ShutOut> {
-        let pause = match self.setback(error)? {
+        let pause = match self.setback(node, error)? {
             Setback::Refused(Refusal::CertificateExpired) => match self.renew(node).await? {
                 Setback::Trouble(trouble) => return Ok(Setback::Trouble(trouble)),
                 Setback::Refused(_) => backoff.after_refusal(),
@@ -161,7 +165,7 @@ impl<L: Link> Nodes<L> {
     pub(super) async fn renew(&self, node: usize) -> Result<Setback, ShutOut> {
         match self.renewal.renew(self.link(node), 2 * self.allowance()).await {
             Ok(()) => Ok(Setback::Again),
-            Err(error) => self.setback(error),
+            Err(error) => self.setback(node, error),
         }
     }
 
@@ -217,7 +221,7 @@ impl<L: Link> Nodes<L> {
         self.addresses.store(cluster_config).await;
     }
 
-    fn setback(&self, error: Error) -> Result<Setback, ShutOut> {
+    fn setback(&self, node: usize, error: Error) -> Result<Setback, ShutOut> {
         use Refusal::{Forbidden, MembershipEnded, NotInStudy, Revoked, UnknownCredential};
         let reason = match error {
             Error::Unavailable(trouble) | Error::Rejected(trouble) => return Ok(Setback::Trouble(trouble)),
@@ -226,7 +230,13 @@ impl<L: Link> Nodes<L> {
         match reason {
             // The coordinator's clocks may be wrong, and then they will be put right.
             MembershipEnded if !self.renewal.has_membership_ended() => Ok(Setback::Refused(reason)),
-            Revoked | MembershipEnded | UnknownCredential | Forbidden | NotInStudy => Err(ShutOut(reason)),
+            Revoked | MembershipEnded | UnknownCredential | Forbidden | NotInStudy => {
+                if self.has_better_than(node) {
+                    Ok(Setback::Trouble(reason.to_string()))
+                } else {
+                    Err(ShutOut(reason))
+                }
+            }
             _ => Ok(Setback::Refused(reason)),
         }
     }
@@ -243,6 +253,7 @@ impl Polls {
             times: None,
             failed_back: false,
             last_polled: None,
+            last_receipt: 0,
         };
         Self {
             longest_hold,

@@ -11,12 +11,14 @@ pub struct Picker {
     current: usize,
     /// The leader, while the nodes advise a site to talk to it.
     advised: Option<usize>,
+    /// The replica that a site prefers while it distrusts its aggregator.
+    refuge: Option<usize>,
 }
 
 impl Picker {
     /// A picker that starts at the first node of `ranking`, or `None` if there are no nodes.
     pub fn new(ranking: Vec<usize>) -> Option<Self> {
-        Some(Self { current: *ranking.first()?, ranking, advised: None })
+        Some(Self { current: *ranking.first()?, ranking, advised: None, refuge: None })
     }
 
     /// Puts `nodes` in an order that depends on the caller's name. Many callers then spread evenly over the nodes, and
@@ -40,7 +42,21 @@ impl Picker {
 
     /// The node that the caller would use if all were healthy.
     pub fn first_choice(&self) -> usize {
-        self.advised().unwrap_or(self.ranking[0])
+        self.advised().or(self.refuge()).unwrap_or(self.ranking[0])
+    }
+
+    pub fn refuge(&self) -> Option<usize> {
+        self.refuge.filter(|node| self.ranking.contains(node))
+    }
+
+    /// Makes `replica` the current node and the first choice. The last advice goes, since the aggregator gave it.
+    pub fn take_refuge_at(&mut self, replica: usize) {
+        (self.current, self.refuge, self.advised) = (replica, Some(replica), None);
+    }
+
+    /// Returns whether there was a refuge.
+    pub fn end_refuge(&mut self) -> bool {
+        self.refuge.take().is_some()
     }
 
     pub fn advised(&self) -> Option<usize> {

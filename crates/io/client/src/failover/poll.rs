@@ -28,6 +28,7 @@ impl<L: Link> Nodes<L> {
             let answer = tokio::select! {
                 answer = self.poll(node, poll, hold) => answer,
                 never = self.report_if_held_up(node, poll) => match never {},
+                () = self.until_fled_from(node) => continue,
             };
             let error = match answer {
                 Ok(mut site_events) => {
@@ -212,7 +213,7 @@ impl<L: Link> Nodes<L> {
     }
 
     /// Sends a poll. The answer that the node has stepped aside is trouble, and is passed on to the transfers there.
-    async fn ask(
+    pub(super) async fn ask(
         &self,
         node: usize,
         poll: &Poll,

@@ -21,6 +21,7 @@ pub async fn run(nodes: &Nodes<impl Link>) -> ShutOut {
         never = follow_the_cluster_config(nodes) => never,
         never = greet_other_nodes(nodes) => never,
         never = nodes.stay_online() => never,
+        never = nodes.watch_aggregator() => never,
     }
 }
 

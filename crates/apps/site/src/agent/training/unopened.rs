@@ -34,6 +34,16 @@ pub(crate) enum Finding {
 }
 
 impl Unopened {
+    /// `model` is the one that the last agent has left a note about, if any.
+    pub fn after(model: Option<Digest>) -> Self {
+        Self { base: model.unwrap_or_default(), ..Self::default() }
+    }
+
+    /// The hash of the present model, unless a sum on it may have been opened.
+    pub fn model(&self) -> Option<Digest> {
+        (!self.may_be_opened).then_some(self.base)
+    }
+
     pub fn hear(&mut self, news: &SiteEvents) -> Option<Finding> {
         let (before, mut is_placed, mut is_witness) = (self.base, false, false);
         for event in &news.events {

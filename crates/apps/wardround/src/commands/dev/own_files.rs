@@ -17,7 +17,8 @@ const IN_A_SITES_KIT: &[&str] = &["budget-records.jsonl", "state-folders.jsonl",
 const IN_A_NODES_KIT: &[&str] =
     &["cluster-membership.json", "cluster.key", "milestone.json", "revoked.json", "rotation.key"];
 /// A study's name follows each of these.
-const IN_A_KIT_FOR_EACH_STUDY: [&str; 3] = ["approved-", "seen-version-", crate::shown_model::SHOWN];
+const IN_A_KIT_FOR_EACH_STUDY: [&str; 4] =
+    ["approved-", "seen-version-", "unopened-", crate::shown_model::SHOWN];
 const IN_A_STATE_FOLDER: [&str; 11] = [
     ".lock",
     "activity.jsonl",
