@@ -1,11 +1,13 @@
-# A flood's last requests are not counted if their node stops
+# A flood's last requests were not counted if their node stopped
 
-**This bug is open.**
+**Who found it.** An independent review listed it from reading (K84).
 
-**How it shows.** An independent review listed it from reading (K84). A stranger makes 100 requests. The first 65 get audit lines, and the rest wait five minutes for one that counts them all. The node is killed and restarted, and the log never counts those 35. Their caller was told only to try again.
+**How it showed.** A stranger made 100 requests. The first 65 got audit lines, and the rest waited five minutes for one that counts them all. The node was killed and restarted, and the log never counted those 35. Their caller was told only to try again.
 
-**The cause.** The count that waits is kept in memory, so that a flood cannot make the node write.
+**The cause.** The count that waits was kept only in the process, so that a flood could not load the disk.
 
-**What a fix would take.** A node could log the waiting counts when it is asked to stop, which would not cover a crash. Covering that takes a synced write for each request, which would give every stranger a way to load the disk. Neither was built.
+**The fix.** Before a node answers without a verdict, it writes the waiting counts over the file `refusals` in its data folder. It does not sync that file, so a flood only changes the same pages in the kernel's memory. Requests that come during one write share the next. After a restart the node logs what the file holds. Each batch has its command's id from the start, so the ledger does not count it twice.
 
-**The test.** `test_every_request_of_a_strangers_flood_is_counted_although_the_node_is_restarted` in [`test_open_nodes.py`](../python/tests/test_open_nodes.py).
+**The test.** `test_every_request_of_a_strangers_flood_is_counted_although_the_node_is_restarted` in [`test_outsiders.py`](../python/tests/test_outsiders.py).
+
+**The cost** is at most one small write for each request that gets no verdict. A power cut can still take back the counts that the kernel had not written, but none of those callers was told of a refusal. A batch could count twice if its node died just as it was logged, and stayed down for 512 further batches.

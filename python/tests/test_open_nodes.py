@@ -2,16 +2,12 @@
 
 import contextlib
 
-from OpenSSL import SSL
-
 import wardround
-from alliance import Alliance
 from cluster import wait_for
 from known_issue import known_issue, promise
 from mishaps import within
 from scripted import SMALL_STEPS, error
 from test_open_copies import ONE_SENDS_SIGNS, start
-from test_outsiders import get
 
 
 @known_issue("unsaved-sum-on-disk")
@@ -38,24 +34,6 @@ def test_a_copy_of_a_replicas_disk_does_not_give_a_sum_that_is_never_saved(scrip
     assert scripted.status()["version"] == 0
     shown = [path for path, weights in found if error(weights, mean) < 0.1]
     promise(not shown, f"{shown} had the mean of the updates")
-
-
-@known_issue("refusals-lost-at-a-stop")
-def test_every_request_of_a_strangers_flood_is_counted_although_the_node_is_restarted(mishaps):
-    """After a burst of 64 lines, the rest wait five minutes for the line that counts them."""
-    mishaps.start_nodes()
-    mishaps.operate("cluster wait")
-    (mishaps.folder / "elsewhere").mkdir()
-    Alliance(mishaps.folder / "elsewhere")
-    answered = 0
-    while answered < 100:
-        with contextlib.suppress(SSL.Error):
-            answered += get(mishaps, "elsewhere/operator", "/v1/status")[9:12] in ("403", "503")
-    mishaps.end("node-1")
-    mishaps.start_node(1)
-    mishaps.operate("cluster wait")
-    counted = sum(line["count"] for line in mishaps.audit("refused"))
-    promise(counted >= answered, f"the node turned {answered} requests away, and the log counts {counted}")
 
 
 @known_issue("required-site-missing")

@@ -100,3 +100,26 @@ def test_a_revocation_breaks_off_a_download_that_has_begun(mishaps):
         while piece := connection.recv(1 << 16):
             received += len(piece)
     assert received < (mishaps.folder / "model").stat().st_size
+
+
+def test_every_request_of_a_strangers_flood_is_counted_although_the_node_is_restarted(mishaps):
+    """After a burst of 64 lines, the rest wait five minutes for the line that counts them."""
+    mishaps.start_nodes()
+    mishaps.operate("cluster wait")
+    (mishaps.folder / "elsewhere").mkdir()
+    Alliance(mishaps.folder / "elsewhere")
+    answered = 0
+    while answered < 100:
+        with contextlib.suppress(SSL.Error):
+            answered += get(mishaps, "elsewhere/operator", "/v1/status")[9:12] in ("403", "503")
+
+    def counted() -> int:
+        return sum(line["count"] for line in mishaps.audit("refused"))
+
+    counts = []
+    for _ in range(2):
+        mishaps.end("node-1")
+        mishaps.start_node(1)
+        mishaps.operate("cluster wait")
+        counts.append(counted())
+    assert counts[1] == counts[0] >= answered

@@ -2,21 +2,28 @@
 //!
 //! Each caller may add lines only at a fixed pace, and all strangers are one caller. Requests that come faster wait
 //! and share a line, which says how many they were. If that line is not due soon, they are still counted in it, but get
-//! no verdict: a caller never hears of a refusal that the log does not hold.
+//! no verdict: a caller never hears of a refusal that the log does not hold. Such counts wait in a [file](unlogged).
+
+mod unlogged;
 
 use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
+use wardround_disk::Disk;
 use wardround_identity::Name;
 use wardround_ledger::{Command, Outcome, Refused};
+use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{Refusal, RoundId};
 
+use self::unlogged::Batch;
+use crate::lifecycle::Lifecycle;
 use crate::log::Log;
 
 /// Callers choose the round that they name. Past this many lines, it is left out so that requests can share one.
@@ -34,6 +41,13 @@ pub struct Refusals {
     /// Each site's allowance for messages that only the log can judge. It is kept apart, so that late uploads slow no
     /// site's messages.
     messages: Mutex<BTreeMap<Name, Allowance>>,
+    /// What an earlier process left unlogged.
+    left_over: Mutex<Vec<Batch>>,
+    disk: Disk,
+    /// Whether the file holds any count. It is locked during each write.
+    has_stored: Arc<tokio::sync::Mutex<bool>>,
+    /// Whether a count has changed since the latest write began.
+    needs_storing: AtomicBool,
 }
 
 /// How fast a caller may add lines. A member should hear its verdicts at once, for as long as its credit lasts. The
@@ -49,6 +63,9 @@ enum Pace {
 #[derive(Default)]
 struct Queue {
     waiting: BTreeMap<(Option<RoundId>, Refusal), Waiting>,
+    /// The id of the command that will log `waiting`.
+    id: u64,
+    being_logged: Option<Batch>,
     allowance: Allowance,
     is_draining: bool,
 }
@@ -71,8 +88,30 @@ struct Allowance {
 }
 
 impl Refusals {
-    pub fn new(log: Arc<Log>) -> Self {
-        Self { log, queues: Mutex::default(), messages: Mutex::default() }
+    /// Logs the counts that an earlier process has left, once this node has caught up.
+    pub fn open(log: Arc<Log>, disk: Disk, lifecycle: Arc<Lifecycle>) -> Arc<Self> {
+        let left_over = unlogged::read(&disk);
+        let this = Arc::new(Self {
+            log,
+            queues: Mutex::default(),
+            messages: Mutex::default(),
+            left_over: Mutex::new(left_over.clone()),
+            disk,
+            has_stored: Arc::new((!left_over.is_empty()).into()),
+            needs_storing: AtomicBool::new(false),
+        });
+        if !left_over.is_empty() {
+            let this = this.clone();
+            tokio::spawn(async move {
+                lifecycle.until_caught_up().await;
+                for (id, refusals) in left_over.into_iter().rev() {
+                    this.log.insist(Command::Refuse { id, refusals }).await;
+                    this.left_over.lock().pop();
+                    this.store().await;
+                }
+            });
+        }
+        this
     }
 
     /// Returns the `seq` of a line that says just this, or `None` if there is none yet. It is counted either way.
@@ -84,7 +123,7 @@ impl Refusals {
     ) -> Option<u64> {
         let (pace, patience) = (Pace::of(reason), 2 * self.log.timing.silence());
         let rounds = self.rounds();
-        let mut seq = {
+        let seq = {
             let mut queues = self.queues.lock();
             let queue = queues.entry((caller.clone(), pace)).or_insert_with(|| Queue::new(pace));
             queue.allowance.note_rounds(rounds);
@@ -92,12 +131,20 @@ impl Refusals {
                 tokio::spawn(self.clone().drain(caller, pace));
             }
             let is_due_soon = queue.allowance.next_turn() <= Instant::now() + patience;
-            queue.add(round, reason).filter(|_| is_due_soon)?
+            queue.add(round, reason).filter(|_| is_due_soon)
         };
-        tokio::select! {
-            logged = timeout(patience, seq.wait_for(Option::is_some)) => *logged.ok()?.ok()?,
-            () = self.log.cut_off() => None,
+        let verdict = async {
+            let mut seq = seq?;
+            tokio::select! {
+                logged = timeout(patience, seq.wait_for(Option::is_some)) => *logged.ok()?.ok()?,
+                () = self.log.cut_off() => None,
+            }
+        };
+        let verdict = verdict.await;
+        if verdict.is_none() {
+            _ = timeout(patience, self.store()).await;
         }
+        verdict
     }
 
     /// Runs the proposal of a site's message, which the ledger may refuse with a line of its own.
@@ -131,23 +178,22 @@ impl Refusals {
 
     async fn drain(self: Arc<Self>, caller: Option<Name>, pace: Pace) {
         loop {
-            let (waiting, mut next_turn) =
-                self.queues.lock().entry((caller.clone(), pace)).or_default().take();
-            if waiting.is_empty() {
-                return;
-            }
-            let line = |(&(round, reason), waiting): (_, &Waiting)| Refused {
-                caller: caller.clone(),
-                round,
-                reason,
-                count: waiting.count,
+            let (batch, (waiting, mut next_turn)) = {
+                let mut queues = self.queues.lock();
+                let queue = queues.entry((caller.clone(), pace)).or_default();
+                queue.being_logged = queue.batch(&caller);
+                (queue.being_logged.clone(), queue.take())
             };
-            let command =
-                Command::Refuse { id: rand::random(), refusals: waiting.iter().map(line).collect() };
-            if let Outcome::Recorded { first_seq } = self.log.insist(command).await {
+            let Some((id, refusals)) = batch else { return };
+            if let Outcome::Recorded { first_seq } = self.log.insist(Command::Refuse { id, refusals }).await {
                 (first_seq..)
                     .zip(waiting.values())
                     .for_each(|(seq, waiting)| _ = waiting.seq.send_replace(Some(seq)));
+            }
+            self.queues.lock().entry((caller.clone(), pace)).or_default().being_logged = None;
+            let has_stored = *self.has_stored.lock().await;
+            if has_stored {
+                self.store().await;
             }
             while pace == Pace::Member && next_turn > Instant::now() + LOOK_AGAIN {
                 sleep(LOOK_AGAIN).await;
@@ -159,6 +205,22 @@ impl Refusals {
             }
             sleep_until(next_turn).await;
         }
+    }
+
+    /// Brings the file up to date. Callers that come during one write share the next.
+    async fn store(&self) {
+        self.needs_storing.store(true, Ordering::SeqCst);
+        let mut has_stored = self.has_stored.clone().lock_owned().await;
+        if !self.needs_storing.swap(false, Ordering::SeqCst) {
+            return;
+        }
+        let (disk, mut batches) = (self.disk.clone(), self.left_over.lock().clone());
+        for ((caller, _), queue) in self.queues.lock().iter() {
+            batches.extend(queue.being_logged.iter().cloned().chain(queue.batch(caller)));
+        }
+        // If the disk is full, the counts still wait in memory.
+        blocking(move || *has_stored = unlogged::write(&disk, &batches).is_err() || !batches.is_empty())
+            .await;
     }
 
     /// A count that grows with each round that any study begins.
@@ -196,7 +258,7 @@ impl Pace {
 
 impl Queue {
     fn new(pace: Pace) -> Self {
-        Self { allowance: Allowance { pace, ..Allowance::default() }, ..Self::default() }
+        Self { id: rand::random(), allowance: Allowance { pace, ..Allowance::default() }, ..Self::default() }
     }
 
     /// `None` if the line that counts it does not name its round.
@@ -210,9 +272,20 @@ impl Queue {
         (has_room || round.is_none()).then(|| waiting.seq.subscribe())
     }
 
+    fn batch(&self, caller: &Option<Name>) -> Option<Batch> {
+        let line = |(&(round, reason), waiting): (_, &Waiting)| Refused {
+            caller: caller.clone(),
+            round,
+            reason,
+            count: waiting.count,
+        };
+        (!self.waiting.is_empty()).then(|| (self.id, self.waiting.iter().map(line).collect()))
+    }
+
     /// The lines to write now, and when the next may be.
     fn take(&mut self) -> (BTreeMap<(Option<RoundId>, Refusal), Waiting>, Instant) {
         let waiting = mem::take(&mut self.waiting);
+        self.id = rand::random();
         self.is_draining = !waiting.is_empty();
         self.allowance.pay(waiting.len());
         (waiting, self.allowance.next_turn())
