@@ -1,28 +1,20 @@
 # After `--trust-disk`, a silent replica that comes back can vouch for an old disk
 
-**This bug is open.**
+**This bug is fixed for farewells.** It stays open if the forced start was on another machine, and the node is later started on its former one.
 
-**How it shows.** An independent review of [the witness and the farewell](bug-restart-with-one-gone.md) found it. B stops cleanly and leaves its farewell with C. C is then cut off, but keeps running. After its reboot B waits, and the operator rightly gives `--trust-disk`. A and B save a version.
-Later A is lost, B is put back to a snapshot from that clean stop, and C comes back without having heard from either. B's farewell matches, so B and C go on without the version.
-By reading, the same holds for a witness, if the forced start was on another machine and the node then goes back to the first.
+**How it showed.** An independent review of [the witness and the farewell](bug-restart-with-one-gone.md) found it (K1, K111). B stops cleanly and leaves its farewell with C. C is then cut off, but keeps running. After its reboot B waits, and the operator rightly gives `--trust-disk`. A and B save a version.
+Later A is lost, B is put back to a snapshot from that clean stop, and C comes back without having heard from either. B's farewell matched, so B and C went on without the version.
 
-**The cause.** Every other start tells enough replicas to void the node's earlier proofs. A forced start tells only a bare majority, and the proof can be used with the others.
+**The cause.** Every other start tells enough replicas to void the node's earlier proofs. A forced start tells only a bare majority, and the proof can be used with the others. B and C then hold the same bytes and hear the same messages as after a mere reboot, so only time can tell the two apart.
 
-**Why no fix is possible.** B and C hold the same bytes and hear the same messages as if A had been lost at the moment when B stopped, and B had merely rebooted. Going on in that case is the farewell's whole purpose.
-So only the forced start could prevent it, by waiting for C. But the option exists for the case that C never answers. The one way out is to give up both proofs, and [so stop all studies at any restart with one replica gone](bug-restart-with-one-gone.md).
-We keep them, since this case takes a forced start, an old disk and the loss of a replica, while the third stays cut off and is never rebooted.
+**The fix** makes the farewell a lease. Its holder drops it after 15 minutes, by whichever of its steady clock and its wall clock says so first. Before B gives a farewell, it notes the holder and the time in its log's folder. A forced start that does not hear that holder waits until 16 minutes after that time. Expiry alone would close nothing, since the whole sequence could happen within it.
 
-[The id that a forced start now gives its history](bug-mending-across-a-forced-start.md) does not help. Only A and B's newer disk ever had it, and both are gone.
+We had first rejected this on paper, thinking that every forced start would have to wait. With the note, only one that closely follows a clean stop does.
 
-**Farewells that expire.** A later review (K111) asked whether a time limit on the farewell would do. We worked it through, and did not build it.
+**The cost.** With one replica of three gone, a reboot of another that takes over 15 minutes now needs `--trust-disk`. A forced start can wait for up to 16 minutes. A clean stop takes two more syncs. If B's clock jumps ahead, or both of C's stand still, the sequence is possible as it was before, but nothing else rests on those clocks.
 
-- A limit alone closes nothing, since the whole sequence can happen within it. The forced start would also have to wait until every farewell that it cannot reach has expired.
-- The limit must outlast a reboot, or the farewell is useless. So each `--trust-disk` would prolong an outage by many minutes, and a longer repair with one replica gone would need that option, which can itself lose a version.
-- C must measure the time, and a suspended virtual machine cannot. The safety of the log rests on no clock today.
-- The witness has the same flaw, and no peer holds it, so it would need a limit of its own.
+**What is left.** B's process is killed, its disk is copied to a second machine, and it is forced there. A and B save a version while C is cut off. A and the second machine are lost, and B is started on its first machine, which still has the witness and its own copy of the kit.
+Take a second history, in which nothing was copied or saved, and A was lost when B was killed. B's first machine and C have the same state, clocks and messages in both, and must go on in the second. So only the forced start could prevent it. It cannot reach either of them, so the witness would have to expire, and *every* forced start would have to wait for that, also after a plain power cut.
+Even that would not help if the first process was only frozen. The runbook therefore forbids the return to the former machine.
 
-[The milestone in B's kit](bug-milestones-miss-cases.md) already stops the sequence if only B's data folder is put back. What remains needs the kit to go back too, or to be read-only.
-
-**What an operator can do.** After `--trust-disk`, replace the silent replicas, or reboot their machines before they reach the network again. A reboot erases their farewells and their own witnesses. `status` and [the runbook](../docs/runbook.md#when-restarted-replicas-wait-for-an-operator) now say so.
-
-**The test.** `an_old_disk_does_not_vote_beside_a_replica_that_missed_a_forced_start` in [the replica's `open_bugs.rs`](../crates/io/replica/tests/cluster/open_bugs.rs).
+**The tests.** `an_old_disk_does_not_vote_beside_a_replica_that_missed_a_forced_start` in [`forced_starts.rs`](../crates/io/replica/tests/cluster/forced_starts.rs) shows the fix, with a lease of 12 seconds. `a_replicas_former_machine_does_not_vote_after_a_forced_start_on_another` is expected to fail.

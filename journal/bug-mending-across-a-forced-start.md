@@ -39,7 +39,7 @@ None of these was built.
 Two first guesses were wrong. If a survivor also leaps when it sees most logs lost, or if a mere vote marks the latest history, then a failed attempt to start keeps a lagging log from being mended.
 And a leader gave way to an aggregator by only one term at a time, so an aggregator that alone had heard of a forced start would never have followed again. The leader now also enters a history whose id is not far ahead of its clock.
 
-**What it does not cover.** If most disks are put back to old copies and all replicas answer, or a single replica's disk is, no node can know that the start is forced. The runbook still says to leave old copies out of a mending.
+**What it does not cover.** If most disks are put back to old copies and all replicas answer, or a single replica's disk is, no node can know that the start is forced. [A later fix](bug-restored-machines-reuse-ids.md) gives every such start a history.
 Nor does the id close [the proof that outlives a forced start](bug-forced-start-leaves-a-proof.md), or [copies of removed nodes](bug-copies-of-removed-nodes.md).
 
 **The tests.** [`test_damaged_logs.py`](../python/tests/test_damaged_logs.py) forces a start in both ways under real nodes, and then mends beside the given-up folder or starts a node on it. All four cases fail on release 0.3.0.

@@ -16,6 +16,7 @@ Treating a damaged file as missing would let a single replica found a new cluste
 
 **The cost.** Starting from nothing with used kits needs `accept-loss`. Two empty folders follow a survivor by themselves only if the witness's folder has outlasted the node, so a container needs `RUNTIME_DIRECTORY` on the host's tmpfs, and `--data` must keep its path. Each entry with an audit line costs one more write to memory.
 
-**What is left.** A kit that has always been read-only records nothing, so a start without any volume looks like the first. No rule on that machine can tell them apart. The same holds for most disks that are put back together with their kits, after a reboot.
+**What is left.** A kit that has always been read-only records nothing, so a start without any volume looks like the first. The nodes have the same kits, the same empty folders and the same messages in both, and must found a cluster in one. Only a new step for each first start could tell them apart, and that would stop every deployment that follows the manual of 0.4.0. `test_nodes_whose_kits_were_never_writable_found_no_second_cluster` is expected to fail.
+Disks that are put back together with their kits, after a reboot, [cannot be told from a power cut](bug-copies-of-removed-nodes.md) at all. They now [begin a history of their own](bug-restored-machines-reuse-ids.md), so that the two logs are never joined.
 
 **The tests.** [`milestone/tests.rs`](../crates/apps/coordinator/src/milestone/tests.rs) flips every bit and has each rule. `test_with_no_volume_mounted_the_nodes_found_no_second_cluster` and `test_a_forced_start_is_undone_as_the_runbook_says_even_after_it_has_logged_something` use real nodes.

@@ -9,6 +9,7 @@ import pytest
 
 from alliance import NODES, SITES
 from cluster import wait_for
+from known_issue import known_issue, promise
 from mishaps import hashes, lose_memory, within
 from test_disks import who_waits
 
@@ -171,3 +172,36 @@ def test_a_renewed_kit_notes_a_snapshot_although_its_node_applies_no_entry(misha
     milestone = mishaps.folder / "node-3/milestone.json"
     wait_for(milestone.exists, "node 3 to start its log")
     assert within(20, lambda: json.loads(milestone.read_text())["index"]), "the kit guards nothing"
+
+
+def test_machines_that_are_put_back_whole_begin_a_history_of_their_own(mishaps):
+    folders = NAMES + [f"data-{node}" for node in NODES]
+    mishaps.start_nodes()
+    mishaps.operate("cluster wait")
+    mishaps.end(*NAMES)
+    for folder in folders:
+        mishaps.copy(folder, f"old-{folder}")
+    mishaps.start_nodes()
+    mishaps.enrol_sites(SITES)
+    given_up = mishaps.status()["term"]
+    mishaps.end(*NAMES)
+    for folder in folders:
+        lose_memory(mishaps.folder / folder)
+        mishaps.copy(f"old-{folder}", folder)
+    mishaps.start_nodes()
+    mishaps.operate("cluster wait")
+    assert mishaps.status()["term"] // 1_000_000 > given_up // 1_000_000
+
+
+@known_issue("milestones-miss-cases")
+def test_nodes_whose_kits_were_never_writable_found_no_second_cluster(mishaps):
+    make_unwritable(mishaps, NODES)
+    mishaps.start_nodes()
+    mishaps.enrol_sites(SITES)
+    mishaps.end(*NAMES)
+    for node in NODES:
+        lose_memory(mishaps.folder / f"data-{node}")
+    mishaps.lose(*NODES)
+    mishaps.start_nodes()
+    outcome = wait_for(lambda: who_waits(mishaps) or mishaps.ask_afresh(1, "status"), "an outcome")
+    promise("advice" in outcome, "a second cluster serves, without the enrolled sites")

@@ -20,9 +20,14 @@ pub struct Place {
 }
 
 impl Place {
-    /// The id of the log's history at this place. It is 0 at first, and each forced start raises it.
+    /// The id of the log's history at this place. It is 0 at first, and each forced or unproven start raises it.
     pub fn history(self) -> u64 {
         crate::history::history_of(self.term)
+    }
+
+    /// Whether a forced start began that history.
+    pub fn is_forced(self) -> bool {
+        crate::history::is_forced(self.term)
     }
 }
 

@@ -1,6 +1,7 @@
 //! The replicated log's timers, all multiples of the network's longest round trip.
 //!
-//! They affect only progress, never safety. Where a step also waits for a disk, its caller adds the store's slack.
+//! They affect only progress, never safety. A farewell's lifetime is the exception to both rules.
+//! Where a step also waits for a disk, its caller adds the store's slack.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -8,11 +9,13 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Timers {
     round_trip: Duration,
+    /// How long a peer keeps the farewell of a voter that has stopped. It must outlast a server's reboot.
+    pub farewell_lifetime: Duration,
 }
 
 impl Timers {
     pub fn for_round_trip(round_trip: Duration) -> Self {
-        Self { round_trip }
+        Self { round_trip, farewell_lifetime: Duration::from_secs(15 * 60) }
     }
 
     /// How long a follower waits after it last heard the leader before it stands for election.

@@ -250,7 +250,7 @@ impl Record {
     /// that start, so those need only hold what was confirmed until then.
     fn beyond(&self, cluster: &str, logs: &Logs) -> Option<&Milestone> {
         self.of(cluster).filter(|it| {
-            let is_undone = logs.last.history() < it.place().history()
+            let is_undone = logs.last.history() < it.forced_history()
                 && logs.trusted_in_term.is_some_and(|term| term > it.place().term);
             logs.last < if is_undone { it.before_forced_start() } else { it.place() }
         })

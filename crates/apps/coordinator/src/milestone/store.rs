@@ -27,6 +27,9 @@ pub(crate) struct Milestone {
     /// The term and the index that the node had reached before the latest forced start. Release 0.4.0 left them out.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     before_forced_start: Option<(u64, u64)>,
+    /// The history which that start began, if another has begun since without being forced.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    forced_history: Option<u64>,
     /// Release 0.4.0 wrote the machine's boot here. Nothing uses it any more.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     machine_boot: Option<String>,
@@ -106,20 +109,31 @@ impl Milestone {
             true => it.place(),
             false => it.before_forced_start(),
         };
-        let before = known.filter(|it| it.cluster == cluster).map(reached_before).max().unwrap_or_default();
-        let before_forced_start = (place.history() > 0).then_some((before.term, before.index));
+        let known = known.filter(|it| it.cluster == cluster);
+        let (before_forced_start, forced_history) = if place.is_forced() {
+            let before = known.map(reached_before).max().unwrap_or_default();
+            (Some((before.term, before.index)), None)
+        } else {
+            known.filter_map(|it| Some((it.before_forced_start?, it.forced_history()))).last().unzip()
+        };
         Self {
             cluster,
             index: place.index,
             replicas,
             term: place.term,
             before_forced_start,
+            forced_history,
             machine_boot: None,
         }
     }
 
     pub fn place(&self) -> Place {
         Place { term: self.term, index: self.index }
+    }
+
+    /// Logs of an earlier history than this are from before the latest forced start.
+    pub fn forced_history(&self) -> u64 {
+        self.forced_history.unwrap_or(self.place().history())
     }
 
     /// What a log must hold if the latest forced start is undone.

@@ -180,3 +180,20 @@ fn trusted_logs_undo_a_forced_start_only_if_they_hold_all_that_came_before_it() 
     assert!(!may_start(500, None), "no operator has chosen them");
     assert!(!may_start(500, Some(FORCED)), "the milestone would be ahead of the new history");
 }
+
+#[test]
+fn a_trusted_disk_undoes_a_forced_start_across_a_power_cut_but_not_the_power_cut_itself() {
+    let third = Third::new();
+    let trusted = |term, index| {
+        let logs = Logs { trusted_in_term: Some(9 * FORCED), ..ending(term, index) };
+        third.heard().allow(Some("ours"), &logs)
+    };
+    let after_a_power_cut = |history: u64| history * FORCED + FORCED / 2;
+    third.note("ours", at(2, 50));
+    third.note("ours", at(after_a_power_cut(1), 60));
+    assert!(!trusted(2, 50));
+    third.note("ours", at(FORCED_AGAIN, 70));
+    third.note("ours", at(after_a_power_cut(3), 80));
+    assert!(!trusted(FORCED_AGAIN, 70) && !trusted(2, 50));
+    assert!(trusted(after_a_power_cut(1), 60));
+}

@@ -90,6 +90,14 @@ impl Survey {
         self.own.is_lost() && !self.is_new() && self.members().electorates.iter().any(has_lost_most)
     }
 
+    /// The end of the best log, if only the hope that most disks are current speaks for it, as after a general power cut.
+    pub fn unproven_log(&self) -> Option<LogId> {
+        let voters = self.members().voters();
+        let sure = self.answers.iter().filter(|(peer, it)| voters.contains(peer) && it.caught_up).count();
+        let is_unproven = self.claim().is_none() && 2 * sure < voters.len() && self.lost_among(&voters) == 0;
+        self.last().max(self.own.position.last).filter(|last| is_unproven && last.leader_id.term > 0)
+    }
+
     pub fn losses(&self) -> Losses {
         let voters = self.members().voters();
         let lost = self.lost_logs().chain([self.me]);

@@ -23,7 +23,7 @@ mod witness;
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -62,6 +62,7 @@ struct Shared {
     /// The damaged file, if the store began empty in its place.
     set_aside: Option<PathBuf>,
     witness: Witness,
+    folder: Weak<Disk>,
 }
 
 /// What a [`Fingerprint`] is made of.
@@ -76,6 +77,7 @@ struct OnDisk {
 struct Files {
     log: LogFile,
     on_disk: OnDisk,
+    folder: Arc<Disk>,
 }
 
 #[derive(Default)]
@@ -105,12 +107,13 @@ impl LogStore {
         failure: Failure,
     ) -> Result<(Self, Writer), Error> {
         let (node, voters) = (config.id, config.voters.len());
+        let folder = Arc::new(disk.clone());
         let opened = spawn_blocking(move || {
             let (log, image) = LogFile::open(disk)?;
             let incarnations = log.read_incarnations()?;
             let on_disk = OnDisk { node, vote: image.head.vote, last: image.position().last, incarnations };
             let witness = Witness::open(witness, on_disk.fingerprint()).map_err(storage_error)?;
-            Ok::<_, Error>((log.is_noted_as_lost()?, Files { log, on_disk }, image, witness))
+            Ok::<_, Error>((log.is_noted_as_lost()?, Files { log, on_disk, folder }, image, witness))
         });
         let (is_noted, files, image, witness) =
             opened.await.map_err(|panic| Error::Storage(panic.to_string()))??;
@@ -132,9 +135,15 @@ impl LogStore {
             appended: Notify::new(),
             set_aside,
             witness,
+            folder: Arc::downgrade(&files.folder),
         }));
         let task = tokio::spawn(store.clone().write_until_closed(files, failure));
         Ok((store.clone(), Writer(store, task)))
+    }
+
+    /// Fails once the writer has ended, since a store that has stopped must not keep its folder locked.
+    pub fn folder(&self) -> io::Result<Arc<Disk>> {
+        self.0.folder.upgrade().ok_or_else(|| io::Error::other("the log is closed"))
     }
 
     /// The damaged file, if the store began empty in its place.
@@ -304,7 +313,7 @@ impl LogStore {
 
     fn write(
         &self,
-        Files { log, on_disk }: &mut Files,
+        Files { log, on_disk, .. }: &mut Files,
         changes: Option<Changes>,
         incarnations: Option<Bytes>,
     ) -> Result<(), Error> {

@@ -1,9 +1,9 @@
 //! Bugs that are still open. Each test asserts the promise, and `journal/bug-NAME.md` has the cause.
 
 use tokio::time::timeout;
-use wardround_replica::Config;
+use wardround_replica::{Config, NodeId};
 
-use crate::rig::{A_WHILE, Cluster};
+use crate::rig::{A_WHILE, Cluster, Machine};
 
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "known issue: power-loss-with-one-gone")]
@@ -17,50 +17,44 @@ async fn two_replicas_of_three_elect_a_leader_after_one_of_them_has_lost_power()
     assert!(goes_on, "known issue: power-loss-with-one-gone: a majority runs, and commits nothing");
 }
 
-/// The operator's word is true when it is given. But C, which has B's farewell, never hears that B ran again.
+/// B's forced start is on a second machine, and its first one keeps the witness. C never hears that B ran again.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "known issue: forced-start-leaves-a-proof")]
-async fn an_old_disk_does_not_vote_beside_a_replica_that_missed_a_forced_start() {
+async fn a_replicas_former_machine_does_not_vote_after_a_forced_start_on_another() {
     let cluster = Cluster::running(3).await;
     let [a, b, c] = cluster.roles().await;
     cluster.network.lose_messages();
-    cluster.network.cut(&[a], &[b]);
-    cluster.stop(b).await;
+    cluster.kill(b).await;
+    let first_machine = cluster.copy_machine(b);
     cluster.lose_power(b);
-    let old = cluster.copy_machine(b);
     cluster.network.cut(&[c], &[a, b]);
-    cluster.network.mend(a, b);
     cluster.start_without_voting(Config { trust_disk: true, ..cluster.config(b) }).allow_voting();
     cluster.commit(b, 1).await;
-    cluster.kill(a).await;
-    cluster.kill(b).await;
-    cluster.go_back_to(&old);
-    cluster.network.heal();
-    cluster.start(b);
-    let votes = timeout(10 * A_WHILE, cluster.until_status(b, |status| !status.recovering)).await.is_ok();
+    let votes = votes_after_going_back(&cluster, [a, b], &first_machine).await;
     assert!(!votes, "known issue: forced-start-leaves-a-proof: a disk that lacks command 1 may vote");
 }
 
-/// Nothing outside the disk remembers here, as when a machine's kit is put back with its data after a reboot.
+/// A copy of the disk and the witness of a running node stands for a snapshot whose process restarts when it is resumed.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: restored-machines-reuse-ids")]
-async fn entries_after_a_return_to_an_old_disk_get_ids_that_no_given_up_entry_has() {
-    let cluster = Cluster::running(1).await;
-    cluster.kill(1).await;
-    let backup = cluster.back_up(1);
-    let term_of = async |command| {
-        cluster.lose_power(1);
-        cluster.start(1);
-        cluster.commit(1, command).await;
-        let term = cluster.replica(1).status().borrow().term;
-        cluster.kill(1).await;
-        term
-    };
-    let given_up = term_of(1).await;
-    cluster.roll_back(1, &backup);
-    assert_ne!(
-        term_of(2).await,
-        given_up,
-        "known issue: restored-machines-reuse-ids: two entries have one id"
-    );
+#[should_panic(expected = "known issue: resumed-with-memory")]
+async fn a_machine_that_is_resumed_from_a_snapshot_with_its_memory_does_not_vote() {
+    let cluster = Cluster::running(3).await;
+    let [a, b, c] = cluster.roles().await;
+    cluster.network.lose_messages();
+    cluster.until_status(b, |status| !status.recovering).await;
+    let snapshot = cluster.copy_machine(b);
+    cluster.network.cut(&[c], &[a, b]);
+    cluster.commit(b, 1).await;
+    let votes = votes_after_going_back(&cluster, [a, b], &snapshot).await;
+    assert!(!votes, "known issue: resumed-with-memory: a disk that lacks command 1 may vote");
+}
+
+/// Loses A, and puts B back to this machine.
+async fn votes_after_going_back(cluster: &Cluster, [a, b]: [NodeId; 2], old: &Machine) -> bool {
+    cluster.kill(a).await;
+    cluster.kill(b).await;
+    cluster.go_back_to(old);
+    cluster.network.heal();
+    cluster.start(b);
+    timeout(10 * A_WHILE, cluster.until_status(b, |status| !status.recovering)).await.is_ok()
 }

@@ -124,7 +124,8 @@ fn advice(
     let last_resort = if heard.len() > replicas.len() / 2 && !to_trust.is_empty() {
         format!(
             "Only if that is impossible, check the disk of each of {0}. If none was ever wiped or put back from a copy, \
-             start {0} once with --trust-disk. On an old disk, that loses saved versions.\n\
+             start {0} once with --trust-disk. On an old disk, that loses saved versions. Within 16 minutes of a clean \
+             stop, such a start may wait for the rest of that time.\n\
              Then replace {1}, or reboot each such machine before it is reconnected. See NoLeader in docs/runbook.md.",
             names(&to_trust),
             names(silent)

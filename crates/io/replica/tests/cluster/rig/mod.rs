@@ -17,7 +17,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use wardround_disk::Disk;
 use wardround_faulty_disk as faulty;
-use wardround_replica::{Config, NodeId, Replica, Status};
+use wardround_replica::{Config, NodeId, Replica, Status, Timers};
 
 pub use self::machine::{Command, List, Witness};
 use self::network::{Port, Switch};
@@ -30,6 +30,7 @@ pub const A_WHILE: Duration = Duration::from_secs(4);
 pub struct Cluster {
     pub voters: Vec<NodeId>,
     pub learners: Vec<NodeId>,
+    pub timers: Timers,
     pub network: Arc<Switch>,
     pub witness: Arc<Witness>,
     pub may_restore: watch::Sender<bool>,
@@ -67,6 +68,7 @@ impl Cluster {
         Self {
             voters: (1..=voters).collect(),
             learners: (voters + 1..=voters + learners).collect(),
+            timers: Timers::default(),
             network: Arc::default(),
             witness: Arc::default(),
             may_restore: watch::Sender::new(true),
@@ -86,7 +88,13 @@ impl Cluster {
     }
 
     pub fn config(&self, id: NodeId) -> Config {
-        Config { id, voters: self.voters.clone(), learners: self.learners.clone(), ..Config::default() }
+        Config {
+            id,
+            voters: self.voters.clone(),
+            learners: self.learners.clone(),
+            timers: self.timers,
+            ..Config::default()
+        }
     }
 
     pub fn start_all(&self) {
