@@ -194,7 +194,7 @@ fn documents() -> Samples {
         Voided { round, sites },
         Sealed { round, sites },
         Confirmed { round },
-        Opened { round, idle_sites },
+        Opened { round, idle_sites, clipped_evenly },
         Saved { round, version, hash, parent, sites, weight_cap, clipped_sites, clip_norm, metrics, epsilon_spent, zeroed_variances },
         Recalibrated { round, cause },
         Aborted { round, reason },

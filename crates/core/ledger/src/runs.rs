@@ -1,7 +1,7 @@
 //! A list that stores each run of equal items once.
 
 use std::collections::BTreeMap;
-use std::ops::Index;
+use std::ops::{Index, Range};
 
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +27,13 @@ impl<T: Clone + PartialEq> Runs<T> {
     pub fn get_mut(&mut self, index: usize) -> &mut T {
         self.split_at(index + 1);
         self.tail_mut(index).next().expect("the index is in the list")
+    }
+
+    /// The item of each run that has some of these indices.
+    pub fn distinct(&self, indices: Range<usize>) -> impl Iterator<Item = &T> {
+        let first = indices.clone().next().map(|index| &self[index]);
+        let later = self.runs.range(indices.start + 1..).take_while(move |(at, _)| **at < indices.end);
+        first.into_iter().chain(later.map(|(_, item)| item))
     }
 
     /// Each run's item, from this index on.

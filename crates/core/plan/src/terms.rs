@@ -153,6 +153,11 @@ impl ClipNorm {
         }
     }
 
+    /// Whether it has one norm for all updates, which ordinary ones may well exceed.
+    pub fn applies_to_all(self) -> bool {
+        matches!(self, Self::Median { .. } | Self::Fixed(_))
+    }
+
     /// How many sites may be far larger than the rest without moving the learned bound.
     pub fn outliers(self, colluders: u32) -> u32 {
         if self == Self::None { 0 } else { colluders }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::Digest;
-use wardround_plan::ClipNorm;
+use wardround_plan::ClippedSites;
 use wardround_secagg::retry::{OpenedUpdates, Rule, UpdateSums, Updates, WeightHistory};
 
 use crate::{Charter, Risk, capped};
@@ -17,6 +17,8 @@ pub struct OpenedTerms {
     pub sums: Vec<OpenedSum>,
     /// How many of them had been opened when a version was last saved on this model.
     pub saved: u32,
+    /// How many had been opened when the study last left this model, by a new version or by going back.
+    pub left: u32,
 }
 
 /// What decided each site's term in one sum, as far as the nodes know it.
@@ -38,7 +40,7 @@ pub enum OpenedSum {
     },
 }
 
-/// How the sites of one sum were told to train, and whether one of them was clipped as an outlier.
+/// How the sites of one sum were told to train, and which of them were clipped.
 ///
 /// Another learning rate scales every update but the clipped ones, which stay at the bound. So two such sums can be combined
 /// into the clipped sites' part, or into the others'.
@@ -46,7 +48,8 @@ pub enum OpenedSum {
 pub struct Training {
     /// The hash of the trainers' settings, cut short.
     settings: [u8; 16],
-    pub has_outlier: bool,
+    /// `None` until the size reports have shown it. It then stands for the same as in the sum that it is compared with.
+    pub clipped: Option<ClippedSites>,
 }
 
 /// The next sum on a model, as far as it is known.
@@ -61,25 +64,61 @@ pub struct NextSum<T> {
     pub is_scoring: bool,
 }
 
+/// What a version means for the count of eras. Both passes through a model must file their sums on it in one era, however
+/// many steps of zeros each has made before.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum StepKind {
+    #[default]
+    Ordinary,
+    /// Its sum is zero, like all others of its era. So that era is passed over from now on.
+    Still,
+    /// Its sum is zero, and an earlier one of its era was not. So the study stays in that era.
+    Postponed,
+}
+
+impl StepKind {
+    /// For the last of an era's sums, given how many sites each had and how many of those were `idle`.
+    pub fn of(idle: &[u32], sites: impl IntoIterator<Item = usize>, charter: &Charter) -> Self {
+        let has_moved = Vec::from_iter(idle.iter().zip(sites).map(|(&idle, sites)| (idle as usize) < sites));
+        if !charter.skips_steps_of_zeros() || has_moved.last() != Some(&false) {
+            Self::Ordinary
+        } else if has_moved.contains(&true) {
+            Self::Postponed
+        } else {
+            Self::Still
+        }
+    }
+}
+
 impl Training {
-    pub fn new(trainer_settings: &str, has_outlier: bool) -> Self {
+    pub fn new(trainer_settings: &str) -> Self {
         let hash = Digest::of(trainer_settings.as_bytes());
-        Self { settings: *hash.as_bytes().first_chunk().expect("a digest has 32 bytes"), has_outlier }
+        Self { settings: *hash.as_bytes().first_chunk().expect("a digest has 32 bytes"), clipped: None }
     }
 
-    pub fn with_outlier(self, has_outlier: bool) -> Self {
-        Self { has_outlier, ..self }
+    pub fn clipping(self, clipped: ClippedSites) -> Self {
+        Self { clipped: Some(clipped), ..self }
     }
 }
 
 impl OpenedTerms {
-    /// Whether the sum at this index and the `next` may differ in how much was clipped off some update, because the sites may
-    /// train otherwise. They may in any repeated step, since `task.step` is another by then, and perhaps their code.
-    pub fn may_be_rescaled(&self, index: usize, next: Training, charter: &Charter) -> bool {
+    /// The study goes on from another version. Any later sum on this model belongs to a repeated step, and is no mere retry.
+    pub fn leave(&mut self) {
+        self.left = self.sums.len() as u32;
+    }
+
+    /// Whether the sites may train otherwise for the `next` sum than for the one at this index. They may in any repeated
+    /// step, since `task.step` is another by then, and perhaps their code.
+    pub fn may_train_otherwise(&self, index: usize, next: Training) -> bool {
         let OpenedSum::Recorded { training, .. } = self.sums[index] else { return false };
-        let clips_all = matches!(charter.limits.clip_norm, ClipNorm::Median { .. } | ClipNorm::Fixed(_));
-        (clips_all || training.has_outlier || next.has_outlier)
-            && (index < self.saved as usize || training.settings != next.settings)
+        index < self.left as usize || training.settings != next.settings
+    }
+
+    /// Whether other training may scale some updates of the sum at this index in the `next`, while clipping holds others.
+    pub fn may_be_rescaled(&self, index: usize, next: Training) -> bool {
+        let OpenedSum::Recorded { training, .. } = self.sums[index] else { return false };
+        let (then, now) = (training.clipped.or(next.clipped), next.clipped.or(training.clipped));
+        (then != now || now == Some(ClippedSites::Mixed)) && self.may_train_otherwise(index, next)
     }
 
     /// Adds the weighing of updates to the `rule` for these opened `sets`. `number` gives a site's number in the `history`.
@@ -102,7 +141,7 @@ impl OpenedTerms {
                     !charter.blur.is_empty()
                         && number(*site).is_some_and(|it| history.has_new_key_since(it, period))
                 };
-                let is_rescaled = self.may_be_rescaled(index as usize, next.training, charter);
+                let is_rescaled = self.may_be_rescaled(index as usize, next.training);
                 let altered =
                     sites.iter().copied().filter(|site| is_rescaled || has_new_blur(site)).collect();
                 let sum = Updates::new(sites.iter().filter_map(weigh).collect(), idle);
@@ -110,7 +149,7 @@ impl OpenedTerms {
                 if !sum.is_zero() || index + 1 == self.saved && !sum.weights.is_empty() {
                     earlier_step = Some((sites, sum.is_zero()));
                 }
-                let is_repeated = index < self.saved;
+                let is_repeated = index < self.left;
                 (!sum.is_zero()).then_some(OpenedUpdates::Known(Updates { is_repeated, altered, ..sum }))
             }
             OpenedSum::Unrecorded { may_be_cut } => Some(OpenedUpdates::Unknown {
@@ -120,8 +159,7 @@ impl OpenedTerms {
         };
         let sums = (0..).zip(self.sums.iter().zip(sets)).filter_map(sum);
         let mut sums = UpdateSums::new(sums, charter.accepts(Risk::DominantSite));
-        // A study that keeps its sites has the same ones in every era, wherever its sums are filed.
-        let may_drift = !next.is_scoring && !charter.keeps_its_sites();
+        let may_drift = !next.is_scoring && !charter.keeps_its_sites() && !charter.skips_steps_of_zeros();
         if let Some((sites, was_zero)) = earlier_step.filter(|_| may_drift) {
             sums = sums.in_step_with(sites, was_zero);
         }
@@ -132,6 +170,14 @@ impl OpenedTerms {
 }
 
 impl Charter {
+    /// Whether a step of zeros that is made on only one of two passes through a model is left out of the count of eras.
+    ///
+    /// Sites key their blur by their own count, which has every step, so a study that blurs must wait instead. A study that
+    /// keeps its sites has the same ones in every era, wherever its sums are filed.
+    fn skips_steps_of_zeros(&self) -> bool {
+        self.has_exact_updates() && self.blur.is_empty() && !self.keeps_its_sites()
+    }
+
     /// Whether its sums hold updates that no noise protects.
     pub fn has_exact_updates(&self) -> bool {
         self.trains() && self.privacy.is_none()

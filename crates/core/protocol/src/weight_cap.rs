@@ -108,6 +108,24 @@ impl Charter {
         then != now && is_balanced(then, weights, idle) && shows_a_site(then, now, weights, idle)
     }
 
+    /// Whether the `next` sum is the first that allows an `earlier` cap again, where no later one could leave the `low` cap.
+    /// Each sum is given as its declared weights and its number of idle sites.
+    pub fn should_return_to_cap(
+        &self,
+        earlier: Option<u32>,
+        low: u32,
+        last: (&[u32], u32),
+        next: (&[u32], u32),
+    ) -> bool {
+        let ((last_weights, last_idle), (weights, idle)) = (last, next);
+        let has_moved = last_weights.iter().filter(|&&weight| weight > 0).count() > last_idle as usize;
+        weights.iter().any(|&weight| capped(weight, earlier) > low)
+            && has_moved
+            && !is_balanced(earlier, last_weights, last_idle)
+            && is_balanced(earlier, weights, idle)
+            && (self.keeps_its_sites() || shows_a_site(Some(low), earlier, weights, idle))
+    }
+
     /// Checks that the root has signed for a cap this low, in the charter or in a permit that the caller has verified.
     pub fn check_cap(&self, cap: u32, permit: Option<&CapPermit>) -> Result<(), CapObstacle> {
         let signed = self.least_weight_cap.into_iter().chain(permit.map(|permit| permit.least_weight_cap));

@@ -61,9 +61,12 @@ pub fn check(run: &Run, found: &mut Findings) {
                 require!(
                     found,
                     "weights.cap_called_for",
-                    before == Some(&lowest) && !cap_of_step.contains_key(&step),
-                    "line {seq} does not go back to the last version's cap, or comes after an opened sum"
+                    before.is_some_and(|&last| last <= lowest)
+                        && cap_of_step.range(..step).any(|(_, &cap)| cap == lowest),
+                    "line {seq} does not go back to an earlier version's cap"
                 );
+                // Sums under two caps must still hide each site, which is checked when the second is opened.
+                cap_of_step.entry(step).and_modify(|cap| *cap = lowest);
             }
             Event::CapLowered { round, weight_cap, weights } => {
                 let are_true =

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use wardround_identity::Name;
-use wardround_plan::Clipping;
+use wardround_plan::{ClippedSites, Clipping};
 use wardround_protocol::{Charter, OpenedSum, OpenedTerms, Training, capped};
 use wardround_secagg::retry::Rule;
 
@@ -36,13 +36,20 @@ impl OpenedSums {
         self.eras.get_mut(last);
         for era in self.eras.tail_mut(0) {
             let sums = vec![unrecorded(era.clipping); era.opened.len()];
-            *era.terms = OpenedTerms { saved: sums.len() as u32, sums };
+            *era.terms = OpenedTerms { saved: sums.len() as u32, left: sums.len() as u32, sums };
         }
+        let has_gone_back = self.newest() < last;
         let era = self.eras.get_mut(last);
         let (period, cap) = (self.weights.history.note(&era.weights), era.weight_cap);
         let has_only_scored = era.scorings as usize == era.opened.len();
-        let training = Training::new(trainer_settings, era.clipping.is_some_and(|it| it.is_fixed));
+        let may_have_clipped =
+            charter.limits.clip_norm.applies_to_all() || era.clipping.is_some_and(|it| it.is_fixed);
+        let clipped = if may_have_clipped { ClippedSites::Mixed } else { ClippedSites::Nobody };
+        let training = Training::new(trainer_settings).clipping(clipped);
         era.terms.saved = 0;
+        if !has_gone_back {
+            era.terms.left = 0;
+        }
         for (index, (terms, sites)) in era.terms.0.sums.iter_mut().zip(&era.opened).enumerate() {
             let weighed = era.weights.keys().filter(|&&site| sites.contains(site)).count();
             if has_only_scored {

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use wardround_identity::Name;
-use wardround_plan::Clipping;
-use wardround_protocol::{Charter, OpenedSum, Training};
+use wardround_plan::{ClippedSites, Clipping};
+use wardround_protocol::{Charter, OpenedSum, StepKind, Training};
 
 use super::{OpenedSums, Outlook};
 use crate::Roster;
@@ -24,17 +24,33 @@ pub(crate) struct ReviewedSum<'a> {
 /// The record of opened sums forbids this one.
 pub(crate) struct Forbidden;
 
+/// What an auditor needs to check the verdict on a sum. Every hospital reads it, so it has nothing that did not matter.
+pub(crate) struct Admitted {
+    /// How many sites were idle in each sum on the model. A sum of zeros has the number of all its sites.
+    pub idle_sites: Vec<u32>,
+    pub clipped_evenly: bool,
+}
+
+impl ReviewedSum<'_> {
+    pub(super) fn outlook(&self) -> Outlook<'static> {
+        Outlook {
+            idle: Some(self.idle),
+            training: self.training,
+            is_scoring: self.clipping.is_none(),
+            ..Outlook::default()
+        }
+    }
+}
+
 impl OpenedSums {
     /// Takes the sum into the record, if it may be opened beside the earlier ones on the newest version.
-    ///
-    /// Returns how many sites were idle in each of that version's sums, so that an auditor can check the verdict. The list is
-    /// empty if they decided nothing, since every hospital reads it.
     pub fn admit(
         &mut self,
         sum: ReviewedSum,
         charter: &Charter,
         roster: &Roster,
-    ) -> Result<Vec<u32>, Forbidden> {
+    ) -> Result<Admitted, Forbidden> {
+        let outlook = sum.outlook();
         let ReviewedSum { sites, weights, idle, clipping, training } = sum;
         let is_clipped_alike = |clipping| {
             let clipping = Clipping { is_fixed: false, ..clipping };
@@ -43,27 +59,36 @@ impl OpenedSums {
         if !clipping.is_none_or(is_clipped_alike) {
             return Err(Forbidden);
         }
-        let outlook = Outlook { weights: &[], idle: Some(idle), training, is_scoring: clipping.is_none() };
         if !self.rule(outlook, charter, roster).allows(sites) {
-            *self.refused = Some((idle, training.has_outlier));
+            *self.refused = Some((idle, training.clipped));
             return Err(Forbidden);
         }
         self.note_keys(charter, roster);
         let (period, cap) = (self.weights.history.note(&weights), self.weight_cap());
+        let is_zero = idle as usize >= weights.values().filter(|&&weight| weight > 0).count();
+        let idle = if is_zero { sites.len() as u32 } else { idle };
         self.note_opened(sites, weights, clipping, roster);
         *self.refused = None;
-        let sums = &mut self.newest_era().terms.sums;
-        sums.push(OpenedSum::Recorded { period, cap, idle: Some(idle), training });
-        // A sum of format 8 has no count. It takes that of the next sum of updates for good, or it would match every later one.
+        let era = self.newest_era();
+        let is_even = |index| {
+            era.terms.may_train_otherwise(index, training) && !era.terms.may_be_rescaled(index, training)
+        };
+        let clipped_evenly =
+            charter.limits.clip_norm.applies_to_all() && (0..era.terms.sums.len()).any(is_even);
+        era.terms.sums.push(OpenedSum::Recorded { period, cap, idle: Some(idle), training });
+        // A sum of format 8 has no count. It takes that of the next sum that moves for good, or it would match every later one.
         let count = |sum: &mut OpenedSum| match sum {
-            OpenedSum::Recorded { idle: recorded, .. } if clipping.is_some() => *recorded.get_or_insert(idle),
-            OpenedSum::Recorded { idle: recorded, .. } => recorded.unwrap_or(idle),
+            OpenedSum::Recorded { idle: recorded, .. } if !is_zero => *recorded.get_or_insert(idle),
+            OpenedSum::Recorded { idle: recorded, .. } => recorded.unwrap_or(0),
             OpenedSum::Unrecorded { .. } => 0,
         };
-        let counts = Vec::from_iter(sums.iter_mut().map(count));
+        let counts = Vec::from_iter(era.terms.sums.iter_mut().map(count));
+        let step = StepKind::of(&counts, era.opened.iter().map(|sites| sites.len()), charter);
+        *self.last_step = step;
         let have_mattered =
-            charter.has_exact_updates() && counts.len() > 1 && counts.iter().any(|&it| it > 0);
-        Ok(if have_mattered { counts } else { Vec::new() })
+            charter.has_exact_updates() && counts.len() > 1 && counts.iter().any(|&it| it > 0)
+                || clipping.is_some() && step != StepKind::Ordinary;
+        Ok(Admitted { idle_sites: if have_mattered { counts } else { Vec::new() }, clipped_evenly })
     }
 
     /// How the next sum on the newest version is clipped, if the study has `learned` this. Two sums that differ only in how
@@ -85,15 +110,15 @@ impl OpenedSums {
         self.refused.map(|(idle, _)| idle)
     }
 
-    pub fn has_refused_an_outlier(&self) -> bool {
-        self.refused.is_some_and(|(_, has_outlier)| has_outlier)
+    pub fn refused_clipping(&self) -> Option<ClippedSites> {
+        self.refused.and_then(|(_, clipped)| clipped)
     }
 
     /// A sum had at least so many idle sites, and did not even reach the gate. If the rule limits the choice of sites, it must
     /// allow for them, or the leader would choose the same sites for ever.
     pub fn expect_idle(&mut self, idle: u32, charter: &Charter, roster: &Roster) {
         if self.protected_sites(charter, roster).is_some_and(|sites| !sites.is_empty()) {
-            *self.refused = Some((idle, false));
+            *self.refused = Some((idle, None));
         }
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! Sums are filed by *era*: the number of saved rounds between the study's first model and the model that was
 //! trained on. A restored version has the era of the version that it copies. Filing by the model's hash would
-//! not do: after a restore, the same sites make nearly the same models again, under other hashes.
+//! not do: after a restore, the same sites make nearly the same models again, under other hashes. A step of zeros
+//! that only one of two passes makes is not counted, so that both file their sums on one model together.
 //!
 //! No sum is forgotten. Every reader can work out a saved sum from the versions. The nodes have seen an aborted one, and
 //! so has an operator's `--validate` command.
@@ -16,12 +17,12 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Name, Time};
-use wardround_plan::{Clipping, Forecast};
+use wardround_plan::{ClippedSites, Clipping, Forecast};
 use wardround_protocol::release::Format;
-use wardround_protocol::{Charter, OpenedTerms, RetryWaiver};
+use wardround_protocol::{Charter, OpenedTerms, RetryWaiver, StepKind};
 use wardround_secagg::retry::SiteSet;
 
-pub(crate) use self::gate::{Forbidden, ReviewedSum};
+pub(crate) use self::gate::{Admitted, Forbidden, ReviewedSum};
 pub(crate) use self::rule::Outlook;
 use self::weights::Weights;
 use crate::Roster;
@@ -40,8 +41,10 @@ pub(crate) struct OpenedSums {
     restored_at: Option<Time>,
     /// The clipping that the study learned for its last era, which may have no opened sum to take it from.
     last_learned: Since9<Clipping>,
-    /// If the last sum was kept closed, how many of its sites were idle, and whether it had an outlier.
-    refused: Since9<Option<(u32, bool)>>,
+    /// If the last sum was kept closed, how many of its sites were idle, and which were clipped.
+    refused: Since9<Option<(u32, Option<ClippedSites>)>>,
+    /// What a version from the last opened sum would mean.
+    last_step: Since9<StepKind>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -60,6 +63,8 @@ struct Era {
     /// How many of the sums were those of scoring rounds, which have metrics and no updates.
     scorings: u32,
     terms: Since9<OpenedTerms>,
+    /// Its saved step was zero, so any later sum on its model belongs to the next era.
+    is_still: Since9<bool>,
 }
 
 impl OpenedSums {
@@ -71,6 +76,7 @@ impl OpenedSums {
             restored_at: None,
             last_learned: Since9::default(),
             refused: Since9::default(),
+            last_step: Since9::default(),
         }
     }
 
@@ -114,27 +120,43 @@ impl OpenedSums {
     /// Takes the forecast that the saved round has learned, and returns the one with which to go on. They differ only
     /// after a restore, when the next era already has opened sums.
     pub fn note_saved(&mut self, mut learned: Forecast) -> Forecast {
-        let era = self.newest_era();
-        // A waiver is for one pass through this step. A restore that leads back to it needs another.
-        era.exempt = SiteSet::default();
-        era.outdate();
-        era.terms.saved = era.terms.sums.len() as u32;
-        self.eras.join_with_previous(self.newest());
-        let next = self.newest() + 1;
+        self.newest_era().terms.leave();
+        let next = if *self.last_step == StepKind::Postponed {
+            self.newest()
+        } else {
+            self.end_era(learned.plan.clipping)
+        };
         self.add_version(next);
-        if next == self.eras.len() {
-            self.eras.push(Era::default());
-            *self.last_learned = learned.plan.clipping;
-        }
         if let Some(earlier) = self.eras[next].clipping {
             learned.plan.clipping = learned.plan.clipping.retracing(earlier);
         }
         learned
     }
 
+    /// Returns the era of the version that has been saved.
+    fn end_era(&mut self, learned: Clipping) -> usize {
+        let is_still = *self.last_step == StepKind::Still;
+        let era = self.newest_era();
+        // A waiver is for one pass through this step. A restore that leads back to it needs another.
+        era.exempt = SiteSet::default();
+        era.outdate();
+        *era.is_still = is_still;
+        era.terms.saved = era.terms.sums.len() as u32;
+        self.eras.join_with_previous(self.newest());
+        let next = self.newest() + 1;
+        if next == self.eras.len() {
+            self.eras.push(Era::default());
+            *self.last_learned = learned;
+        }
+        self.past_still_steps(next)
+    }
+
     /// Returns the forecast with which to go on from the version at this index of the study's list.
     pub fn note_restored(&mut self, index: usize, format: Format) -> Forecast {
-        self.add_version(self.era_number(index));
+        if !format.is_8() {
+            self.newest_era().terms.leave();
+        }
+        self.add_version(self.past_still_steps(self.era_number(index)));
         let learned = if format.is_8() { Clipping::default() } else { *self.last_learned };
         Forecast::with_clipping(self.eras[self.newest()].clipping.unwrap_or(learned))
     }
@@ -205,6 +227,10 @@ impl OpenedSums {
         &self.eras[self.era_number(index)]
     }
 
+    fn past_still_steps(&self, era: usize) -> usize {
+        (era..self.eras.len()).find(|&era| !*self.eras[era].is_still).expect("the last era has no saved step")
+    }
+
     fn newest(&self) -> usize {
         self.era_number(self.setbacks.len() - 1)
     }
@@ -220,6 +246,7 @@ impl OpenedSums {
 
     fn add_version(&mut self, era: usize) {
         *self.refused = None;
+        *self.weights.sitting_out = SiteSet::default();
         self.setbacks.push(self.setbacks.len().wrapping_sub(era));
     }
 }
@@ -246,6 +273,7 @@ impl From<import::OpenedSums> for OpenedSums {
             weight_cap: None,
             scorings: 0,
             terms: Since9::default(),
+            is_still: Since9::default(),
         };
         let setbacks =
             lineage.into_iter().enumerate().map(|(index, era)| index.wrapping_sub(era as usize)).collect();

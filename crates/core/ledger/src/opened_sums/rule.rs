@@ -26,22 +26,19 @@ impl OpenedSums {
         self.rule_in(self.newest(), outlook, charter, roster)
     }
 
-    /// The rule for a step from the version at this index of the study's list.
-    pub fn rule_at<'a>(
-        &self,
+    /// The rules for so many steps from the version at this index of the study's list. Steps in a row that are alike have one.
+    pub fn rules_from<'a>(
+        &'a self,
         index: usize,
+        steps: usize,
         training: Training,
-        charter: &Charter,
+        charter: &'a Charter,
         roster: &'a Roster,
-    ) -> Rule<&'a Name> {
-        let era = &self.eras[self.era_number(index)];
-        self.weigh(
-            era,
-            era.rule_for_sets(charter, roster),
-            Outlook { training, ..Outlook::default() },
-            charter,
-            roster,
-        )
+    ) -> impl Iterator<Item = Rule<&'a Name>> {
+        let first = self.past_still_steps(self.era_number(index));
+        let outlook = Outlook { training, ..Outlook::default() };
+        let eras = self.eras.distinct(first..first.saturating_add(steps)).filter(|era| !*era.is_still);
+        eras.map(move |era| self.weigh(era, era.rule_for_sets(charter, roster), outlook, charter, roster))
     }
 
     /// The sites that the rule for the newest version protects. It is `None` if the rule allows every sum.
@@ -71,12 +68,12 @@ impl OpenedSums {
             None
         } else if terms.sums.iter().any(|sum| matches!(sum, OpenedSum::Unrecorded { .. })) {
             Some(ChangedTerms::Unrecorded)
-        } else if (0..terms.sums.len()).any(|index| terms.may_be_rescaled(index, training, charter))
+        } else if (0..terms.sums.len()).any(|index| terms.may_be_rescaled(index, training))
             && rule.has_changed_sites(sites)
         {
             Some(ChangedTerms::Training)
         } else if self.refused_idle().is_some()
-            || terms.sums[..terms.saved as usize].iter().any(had_idle_sites)
+            || terms.sums[..terms.left as usize].iter().any(had_idle_sites)
         {
             Some(ChangedTerms::IdleSites)
         } else {

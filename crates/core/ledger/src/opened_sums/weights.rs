@@ -4,14 +4,14 @@
 //! weights can cost a whole study only a few rounds. It rises again when it is no longer needed. Each rise doubles the number
 //! of versions for which the next fall lasts, so that no site can have it swing for long.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, Signed};
 use wardround_protocol::{CapObstacle, CapPermit, Charter, Event, OpenedSum, capped};
-use wardround_secagg::retry::WeightHistory;
+use wardround_secagg::retry::{SiteSet, WeightHistory};
 
-use super::{Era, OpenedSums};
+use super::{Era, OpenedSums, ReviewedSum};
 use crate::Roster;
 use crate::audit::Audit;
 use crate::format_8::Since9;
@@ -39,6 +39,8 @@ pub(super) struct Weights {
     fall_undone_at: Since9<Option<usize>>,
     /// The last fall that was taken back had been made for a cohort, before its sites had delivered.
     doubts_cohorts: Since9<bool>,
+    /// The heavy sites for which the cap has fallen in vain again. They are not invited until the next version.
+    pub sitting_out: Since9<SiteSet>,
 }
 
 impl Weights {
@@ -117,16 +119,44 @@ impl OpenedSums {
     /// Goes back to the cap of the last version, if the sites that have delivered do not need another, and the change would
     /// show one of them. It was then made for sites that are not counted. Returns whether it did.
     ///
-    /// A fall is taken back only once for each version, or one site could have the cap swing for ever.
-    pub fn restore_cap(&mut self, weights: &[u32], idle: u32, charter: &Charter) -> bool {
+    /// One site could have the cap swing for ever. So a second fall on one version is taken back only if a heavy site of the
+    /// `cohort` is missing from the `sum`, and that site then sits out.
+    pub fn restore_cap(
+        &mut self,
+        sum: &ReviewedSum,
+        cohort: &BTreeMap<u32, u32>,
+        charter: &Charter,
+        roster: &Roster,
+    ) -> bool {
+        let &ReviewedSum { weights: ref counted, idle, .. } = sum;
         let Some(before) = self.newest().checked_sub(1) else { return false };
         let (then, now, versions) = (self.eras[before].weight_cap, self.weights.cap, self.setbacks.len());
         let has_fallen = capped(u32::MAX, now) < capped(u32::MAX, then);
-        if !self.eras[self.newest()].opened.is_empty()
-            || has_fallen && *self.weights.fall_undone_at == Some(versions)
-            || !charter.should_keep_cap(then, now, weights, idle)
-        {
+        let weights = Vec::from_iter(counted.values().copied());
+        if !self.eras[self.newest()].opened.is_empty() {
+            return self.restore_cap_beside_opened_sums(then, sum, charter, roster);
+        }
+        if let Some(earlier) = self.cap_before_an_absence(before, &weights, idle, charter) {
+            if earlier == now {
+                return false;
+            }
+            if versions >= 2usize.saturating_pow(*self.weights.rises) {
+                (self.weights.cap, *self.weights.rises) = (earlier, *self.weights.rises + 1);
+                return true;
+            }
+        }
+        if !charter.should_keep_cap(then, now, &weights, idle) {
             return false;
+        }
+        if has_fallen && *self.weights.fall_undone_at == Some(versions) {
+            let is_missing =
+                |site: &u32| !counted.contains_key(site) && !self.weights.sitting_out.contains(*site);
+            let heavy = cohort.iter().filter(|&(_, &weight)| capped(weight, now) < weight);
+            let missing = Vec::from_iter(heavy.map(|(&site, _)| site).filter(is_missing));
+            if missing.is_empty() {
+                return false;
+            }
+            self.weights.sitting_out.extend(missing);
         }
         (self.weights.cap, *self.weights.fell_at) = (then, versions);
         if has_fallen {
@@ -138,6 +168,65 @@ impl OpenedSums {
         true
     }
 
+    /// The same where the sites for which the cap changed are in an earlier sum on this model. They can hide what the two
+    /// caps differ by, which the gate must confirm.
+    fn restore_cap_beside_opened_sums(
+        &mut self,
+        then: Option<u32>,
+        sum: &ReviewedSum,
+        charter: &Charter,
+        roster: &Roster,
+    ) -> bool {
+        let (now, versions) = (self.weight_cap(), self.setbacks.len());
+        let weights = Vec::from_iter(sum.weights.values().copied());
+        let sites = SiteSet::from_iter(sum.weights.keys().copied());
+        if *self.weights.fall_undone_at == Some(versions)
+            || self.eras[self.newest()].opened.contains(&sites)
+            || !charter.should_keep_cap(then, now, &weights, sum.idle)
+        {
+            return false;
+        }
+        self.newest_era().weight_cap = then;
+        if !self.rule(sum.outlook(), charter, roster).allows(sum.sites) {
+            self.newest_era().weight_cap = now;
+            return false;
+        }
+        (self.weights.cap, *self.weights.fell_at) = (then, versions);
+        *self.weights.fall_undone_at = Some(versions);
+        true
+    }
+
+    /// Whether the site with this enrolment number should not be invited until the next version.
+    pub fn sits_out(&self, site: u32) -> bool {
+        self.weights.sitting_out.contains(site)
+    }
+
+    /// The highest cap of an earlier version that these weights allow, and that the sum saved in era `before` did not. It is
+    /// set only if the cap could not [rise](Self::raise_cap) later, so that this is the one chance.
+    ///
+    /// The sites that move have changed anyway, and their sum under the low cap would show as much beside that earlier version.
+    fn cap_before_an_absence(
+        &self,
+        before: usize,
+        weights: &[u32],
+        idle: u32,
+        charter: &Charter,
+    ) -> Option<Option<u32>> {
+        let last = &self.eras[before];
+        let (low, sites) = (last.weight_cap?, last.opened.last()?);
+        let &OpenedSum::Recorded { period, idle: Some(last_idle), .. } = last.terms.sums.last()? else {
+            return None;
+        };
+        let counted = self.weights.dealt.keys().filter(|&&site| sites.contains(site));
+        let last_weights =
+            Vec::from_iter(counted.filter_map(|&site| self.weights.history.weight(site, period)));
+        let caps = BTreeSet::from_iter(self.eras.distinct(0..before).map(|era| era.weight_cap));
+        let suits = |&cap: &Option<u32>| {
+            charter.should_return_to_cap(cap, low, (&last_weights, last_idle), (weights, idle))
+        };
+        caps.into_iter().filter(suits).max_by_key(|&cap| capped(u32::MAX, cap))
+    }
+
     /// Takes a permit that the root has signed for this study, if it allows a lower cap than the last.
     pub fn allow_cap(&mut self, permit: Signed<CapPermit>, by: &Name, audit: &mut Audit) {
         let least = permit.body.least_weight_cap;
@@ -147,7 +236,7 @@ impl OpenedSums {
         }
     }
 
-    /// All sums on one model have one cap. So a step that is repeated after a restore has the cap of the first time.
+    /// A model keeps the cap of its opened sums. So a step that is repeated after a restore has the cap of the first time.
     pub(super) fn weight_cap_in(&self, era: &Era) -> Option<u32> {
         if era.opened.is_empty() { self.weights.cap } else { era.weight_cap }
     }

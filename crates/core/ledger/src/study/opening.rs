@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 
 use wardround_identity::Name;
-use wardround_plan::{Clipping, Forecast};
+use wardround_plan::{ClippedSites, Clipping, Forecast};
 use wardround_protocol::release::Format;
 use wardround_protocol::{AbortReason, Event, Training};
 use wardround_secagg::retry::Rule;
 
 use super::Study;
-use crate::opened_sums::{Forbidden, Outlook, ReviewedSum};
+use crate::opened_sums::{Admitted, Forbidden, Outlook, ReviewedSum};
 use crate::round::CohortTerms;
 use crate::shared::Shared;
 use crate::{Outcome, Roster, Round};
@@ -21,12 +21,17 @@ impl Study {
         self.rule_with(Outlook { idle, training, ..Outlook::default() }, roster)
     }
 
-    pub(super) fn expected_training(&self) -> Training {
-        self.training(self.opened_sums.has_refused_an_outlier())
+    /// Whether the cap has fallen in vain so often for the site with this number that this version should do without it.
+    pub(crate) fn sits_out(&self, site: u32) -> bool {
+        self.opened_sums.sits_out(site)
     }
 
-    pub(super) fn training(&self, has_outlier: bool) -> Training {
-        Training::new(&self.settings().trainer_settings, has_outlier)
+    pub(super) fn expected_training(&self) -> Training {
+        self.opened_sums.refused_clipping().map_or(self.training(), |it| self.training().clipping(it))
+    }
+
+    pub(super) fn training(&self) -> Training {
+        Training::new(&self.settings().trainer_settings)
     }
 
     /// The retry rule at its most hopeful, if that is another: the idle sites move again, and the sites deal the weights that
@@ -39,7 +44,7 @@ impl Study {
         let weights = if self.round().and_then(Round::intake).is_some() { &[] } else { announced };
         let is_another =
             self.opened_sums.refused_idle().is_some() || self.opened_sums.has_other_weights_than(weights);
-        let outlook = Outlook { weights, training: self.training(false), ..Outlook::default() };
+        let outlook = Outlook { weights, training: self.training(), ..Outlook::default() };
         is_another.then(|| self.rule_with(outlook, roster))
     }
 
@@ -48,7 +53,7 @@ impl Study {
         if format.is_8() {
             return self.opened_sums.rule_of_format_8(&self.charter.body, roster);
         }
-        self.rule_with(Outlook { training: self.training(false), ..Outlook::default() }, roster)
+        self.rule_with(Outlook { training: self.training(), ..Outlook::default() }, roster)
     }
 
     pub(super) fn form_cohort(&mut self, shared: &mut Shared) -> Outcome {
@@ -115,8 +120,14 @@ impl Study {
 
     /// Asks the holders for the shares that open the sum of the updates, or aborts the round if the gate forbids that. From
     /// this entry on, the sum counts as opened.
-    pub(super) fn open(&mut self, held: Forecast, idle_sites: u32, shared: &mut Shared) -> Outcome {
-        let (number, is_scoring, training) = (self.rounds.last(), self.is_scoring(), self.training(false));
+    pub(super) fn open(
+        &mut self,
+        held: Forecast,
+        idle_sites: u32,
+        clipped: ClippedSites,
+        shared: &mut Shared,
+    ) -> Outcome {
+        let (number, is_scoring, training) = (self.rounds.last(), self.is_scoring(), self.training());
         let Some(round) = self.rounds.open_mut() else { return Outcome::NoOp };
         let Some((sites, context)) = round.reviewable_sites().zip(round.context()) else {
             return Outcome::NoOp;
@@ -125,18 +136,18 @@ impl Study {
         let is_fixed = context.plan.clipping.is_fixed || held.plan.clipping.is_fixed;
         let clipping = (!is_scoring).then_some(Clipping { is_fixed, ..context.plan.clipping });
         let idle = if is_scoring { sites.len() as u32 } else { idle_sites };
-        if self.opened_sums.restore_cap(&Vec::from_iter(weights.values().copied()), idle, &self.charter.body)
-        {
+        let cohort = round.weights(&round.invited, shared.roster);
+        let training = training.clipping(if is_fixed { ClippedSites::Mixed } else { clipped });
+        let sum = ReviewedSum { sites: &sites, weights, idle, clipping, training };
+        if self.opened_sums.restore_cap(&sum, &cohort, &self.charter.body, shared.roster) {
             shared.audit.record(Event::CapRestored { round: number, weight_cap: self.weight_cap() });
             return self.abort(number, AbortReason::RetryRule, shared);
         }
-        let training = training.with_outlier(is_fixed);
-        let sum = ReviewedSum { sites: &sites, weights, idle, clipping, training };
         match self.opened_sums.admit(sum, &self.charter.body, shared.roster) {
-            Ok(idle_sites) => {
+            Ok(Admitted { idle_sites, clipped_evenly }) => {
                 round.open();
                 self.calibration.go_on_with(held);
-                shared.audit.record(Event::Opened { round: number, idle_sites });
+                shared.audit.record(Event::Opened { round: number, idle_sites, clipped_evenly });
                 Outcome::Done
             }
             Err(Forbidden) => self.abort(number, AbortReason::RetryRule, shared),
@@ -152,7 +163,11 @@ impl Study {
         let clipping = (!self.is_scoring()).then_some(held.plan.clipping);
         self.opened_sums.note_opened(&sites, weights, clipping, shared.roster);
         self.calibration.go_on_with(held);
-        shared.audit.record(Event::Opened { round: self.rounds.last(), idle_sites: Vec::new() });
+        shared.audit.record(Event::Opened {
+            round: self.rounds.last(),
+            idle_sites: Vec::new(),
+            clipped_evenly: false,
+        });
         Outcome::Done
     }
 

@@ -163,7 +163,9 @@ impl Study {
             Decision::Close => round.close(&rule),
             Decision::Open(held) if shared.audit.format.is_8() => self.open_in_format_8(held, shared),
             Decision::Open(_) => Outcome::NoOp,
-            Decision::OpenSum { forecast, idle_sites } => self.open(forecast, idle_sites, shared),
+            Decision::OpenSum { forecast, idle_sites, clipped } => {
+                self.open(forecast, idle_sites, clipped, shared)
+            }
             Decision::Save(new) => self.save(new, shared),
             Decision::Score(metrics) => self.score(metrics, shared),
             Decision::Repeat { after, .. } | Decision::Investigate(Inquiry { after, .. })

@@ -10,6 +10,9 @@ use wardround_secagg::retry::Rule;
 use super::Study;
 use crate::{Roster, Round};
 
+/// How many different steps are checked before going back, times the number of sites. The ledger is held meanwhile.
+const MOST_TERMS_AHEAD: usize = 12_000;
+
 impl Study {
     /// Set if the online sites are too few for the round's present stage, or for a new round, and the offline ones would
     /// make up the number. `online` takes an enrolment number.
@@ -89,20 +92,27 @@ impl Study {
         })
     }
 
-    /// The sites that a waiver would have to name before the study could take a step from this version again, even with
+    /// The sites that a waiver would have to name before the study could repeat the steps from this version on, even with
     /// all its sites online. The list is empty unless a site of the first time has left, or may count otherwise now.
     pub fn exposed_by_going_back(&self, to: u64, roster: &Roster, now: Time) -> Vec<Name> {
         let Some(index) = self.versions.index_of(to) else { return Vec::new() };
         let sites = Vec::from_iter(self.sites_in_good_standing(roster, now).map(|(name, _)| name));
         let (quorum, invite) = (self.settings().quorum as usize, self.settings().invite as usize);
-        // A waiver for the same sites names nobody, so it is taken as given.
-        let rule =
-            self.opened_sums.rule_at(index, self.training(false), &self.charter.body, roster).after_saving(0);
-        if sites.len() < quorum || !rule.applies() || self.allowed_sets(&rule, sites.clone()).next().is_some()
-        {
+        if sites.len() < quorum {
             return Vec::new();
         }
-        rule.exemptions_needed(&sites, quorum, invite).into_iter().cloned().collect()
+        // The restore itself takes one of the rounds that are left.
+        let steps = self.settings().rounds.saturating_sub(self.newest().step() + 1).max(1) as usize;
+        let rules = self.opened_sums.rules_from(index, steps, self.training(), &self.charter.body, roster);
+        let mut exposed = BTreeSet::new();
+        for rule in rules.take(MOST_TERMS_AHEAD.div_ceil(sites.len())) {
+            // A waiver for the same sites names nobody, so it is taken as given.
+            let rule = rule.after_saving(0).exempting(exposed.iter().copied());
+            if rule.applies() && self.allowed_sets(&rule, sites.clone()).next().is_none() {
+                exposed.extend(rule.exemptions_needed(&sites, quorum, invite));
+            }
+        }
+        exposed.into_iter().cloned().collect()
     }
 
     /// Why the weights that the online sites have announced hold the study up, if they do. `online` and `weights` go by

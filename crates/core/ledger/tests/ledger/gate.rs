@@ -124,7 +124,7 @@ fn after_a_site_has_begun_to_move_the_leader_does_without_enough_others_to_hide_
     rig.order(decision);
     rig.seal();
     assert!(matches!(rig.conclude(), Decision::Save(_)));
-    assert!(rig.events.contains(&Event::Opened { round: 3, idle_sites: vec![1, 0] }));
+    assert!(rig.events.contains(&Event::Opened { round: 3, idle_sites: vec![1, 0], clipped_evenly: false }));
 }
 
 /// Each sum has one idle site, but the one of the first is no longer counted.
@@ -138,11 +138,49 @@ fn an_idle_site_that_leaves_under_a_waiver_does_not_excuse_another_that_stops_mo
     assert!(!saves(&mut rig, &[60; 5], 0..4));
 }
 
-/// The next step would be from the same model as an earlier one, and the rule would not compare them.
 #[test]
-fn a_repeated_step_is_zero_exactly_if_it_was_the_first_time() {
+fn a_lost_sum_that_the_study_comes_back_to_is_not_taken_to_have_the_same_idle_sites() {
+    let mut rig = long_study(5, 5, |_| {});
+    assert!(saves(&mut rig, &[60; 5], 0..5));
+    rig.updates = [(0, 0.0)].into();
+    lose_a_sum(&mut rig, &[60; 5], 0..5);
+    restore(&mut rig, 0);
+    go_back_with_the_same_sites(&mut rig, 1);
+    rig.updates = [(1, 0.0)].into();
+    assert!(!saves(&mut rig, &[60; 5], 0..5));
+}
+
+/// Both passes move twice, so each moving step is from the same model as one of the other pass.
+#[test]
+fn steps_of_zeros_on_either_pass_need_no_waiver_with_names_and_leave_every_site_protected() {
+    let passes = [&[0.25, 0.25][..], &[0.0, 0.25, 0.25], &[0.25, 0.0, 0.0, 0.25]];
+    for weights in
+        [&[90, 60, 40][..], &[90, 60, 45, 40, 30], &[90, 60, 45, 40, 30, 25, 20, 20, 15, 12, 10, 10]]
+    {
+        for (first, second) in passes.iter().flat_map(|first| passes.map(|second| (*first, second))) {
+            let sites = weights.len();
+            let mut rig = long_study(sites, (sites - 1).max(3), |_| {});
+            let steps = |rig: &mut Rig, counted| (0..3).any(|_| saves(rig, weights, 0..counted));
+            for &update in first {
+                rig.update = update;
+                assert!(steps(&mut rig, sites));
+            }
+            go_back_with_the_same_sites(&mut rig, 0);
+            for &update in second {
+                rig.update = update;
+                assert!(sites == 3 || update == 0.0 || !steps(&mut rig, sites - 1), "{first:?}, {second:?}");
+                assert!(steps(&mut rig, sites), "{sites}, {first:?}, {second:?}");
+            }
+            assert_eq!(flaw_in_the_log(&mut rig), None);
+        }
+    }
+}
+
+/// Its sites would blur the next steps otherwise than those from the same models before.
+#[test]
+fn in_a_study_that_blurs_a_repeated_step_is_zero_exactly_if_it_was_the_first_time() {
     for (first, then) in [(0.0, 0.0), (0.25, 0.0), (0.0, 0.25)] {
-        let mut rig = long_study(7, 6, |_| {});
+        let mut rig = long_study(7, 6, |charter| charter.blur = vec!["*".to_owned()]);
         rig.update = first;
         assert!(saves(&mut rig, &EQUAL, 0..7));
         go_back_with_the_same_sites(&mut rig, 0);
@@ -340,6 +378,14 @@ pub fn long_study(sites: usize, quorum: usize, edit: impl FnOnce(&mut Charter)) 
     let mut rig = Rig::signed(sites, quorum, edit);
     set_rounds(&mut rig, 999);
     rig
+}
+
+/// What `audit verify` finds wrong with the log so far.
+pub fn flaw_in_the_log(rig: &mut Rig) -> Option<String> {
+    rig.apply(Command::Checkpoint);
+    let export = String::from_iter(rig.lines.iter().map(|line| format!("{}\n", line.trim_end())));
+    let flaw = wardround_audit::verify(export.as_bytes(), &root().public(), &Default::default()).err();
+    flaw.map(|flaw| format!("{flaw:?}"))
 }
 
 pub fn set_rounds(rig: &mut Rig, rounds: u64) {

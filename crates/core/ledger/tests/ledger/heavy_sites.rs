@@ -11,7 +11,7 @@ use wardround_protocol::{
     Steering,
 };
 
-use crate::gate::{deal, long_study, saves};
+use crate::gate::{deal, flaw_in_the_log, long_study, lose_a_sum, saves};
 use crate::retries::{open_and_abort, restore, seals, wait};
 use crate::rig::*;
 
@@ -49,11 +49,58 @@ fn the_cap_does_not_rise_if_that_would_show_a_heavy_site() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: cap-stays-low")]
 fn one_passing_absence_does_not_lower_the_cap_of_a_lone_heavy_site_for_good() {
-    let all = &JUST_BALANCED[..];
-    let caps = caps_of(&mut long_study(7, 4, |_| {}), &[all, &all[..4], all, all, all]);
-    assert!(caps[4].is_none(), "known issue: cap-stays-low: the caps are {caps:?}");
+    let (mut rig, all) = (long_study(7, 4, |_| {}), &JUST_BALANCED[..]);
+    for _ in 0..2 {
+        assert_eq!(caps_of(&mut rig, &[all, &all[..4], &all[..4]]), [None, Some(2), Some(2)]);
+        // Only the sites that have delivered bring the cap back, which costs that round.
+        assert!(!saves(&mut rig, all, 0..7));
+        assert_eq!(caps_of(&mut rig, &[all; 3]), [None; 3]);
+    }
+    assert_eq!(flaw_in_the_log(&mut rig), None);
+}
+
+#[test]
+fn one_idle_step_does_not_lower_the_cap_of_a_lone_heavy_site_for_good() {
+    let mut rig = long_study(7, 4, |_| {});
+    let caps = [0.25, 0.0, 0.25, 0.25].map(|update| {
+        rig.updates.insert(6, update);
+        assert!((0..2).any(|_| saves(&mut rig, &JUST_BALANCED, 0..7)));
+        cap(&rig)
+    });
+    assert_eq!(caps, [None, Some(2), None, None]);
+}
+
+#[test]
+fn a_site_that_keeps_coming_and_going_brings_the_cap_back_only_a_few_times() {
+    let mut rig = long_study(7, 4, |_| {});
+    for sites in [7, 6].repeat(20) {
+        assert!((0..2).any(|_| saves(&mut rig, &JUST_BALANCED[..sites], 0..sites)));
+    }
+    assert!(rig.round() <= 46, "40 versions took {} rounds", rig.round());
+}
+
+/// Version 1 and the next step would differ only in the first site's weight.
+#[test]
+fn a_step_without_the_sites_for_which_the_cap_fell_in_its_first_attempt_has_the_cap_of_before() {
+    const WEIGHTS: [u32; 10] = [2, 1, 1, 1, 1, 1, 1, 100, 1, 1];
+    for goes_back in [false, true] {
+        let mut rig = long_study(10, 6, |_| {});
+        assert!(saves(&mut rig, &WEIGHTS[..7], 0..7));
+        if goes_back {
+            assert!(saves(&mut rig, &WEIGHTS, 0..10));
+            restore(&mut rig, 1);
+        } else {
+            lose_a_sum(&mut rig, &WEIGHTS, 0..10);
+        }
+        assert_eq!(cap(&rig), Some(1));
+        assert!((0..2).any(|_| saves(&mut rig, &WEIGHTS[..7], 0..7)));
+        assert!(matches!(
+            rig.events.iter().rfind(|it| matches!(it, Event::Saved { .. })),
+            Some(Event::Saved { weight_cap: None, .. })
+        ));
+        assert_eq!((cap(&rig), flaw_in_the_log(&mut rig)), (None, None));
+    }
 }
 
 /// The same sites are counted in every version, and only the first one's weight would differ.
@@ -90,12 +137,14 @@ fn a_heavy_site_that_has_failed_once_is_counted_again_although_retries_invite_ot
 }
 
 #[test]
-#[should_panic(expected = "known issue: cap-shows-a-site")]
 fn a_heavy_site_that_delivers_only_every_other_time_does_not_change_the_others_weights() {
     let (mut rig, weights) = (long_study(7, 5, |_| {}), [2, 1, 1, 1, 1, 1, 100]);
     assert!(saves(&mut rig, &weights[..6], 0..6));
-    assert!([6, 7, 6].into_iter().any(|counted| saves(&mut rig, &weights, 0..counted)));
-    assert!(cap(&rig).is_none(), "known issue: cap-shows-a-site: only the first site's weight has changed");
+    assert!([6, 7, 6].into_iter().all(|counted| !saves(&mut rig, &weights, 0..counted)));
+    let is_invited = |rig: &Rig| matches!(Leader::new(0..7).next(rig).1, Decision::Invite(sites) if sites.contains(&name(6)));
+    assert!(!is_invited(&rig));
+    assert!(saves(&mut rig, &weights[..6], 0..6) && cap(&rig).is_none());
+    assert!(is_invited(&rig) && (0..2).any(|_| saves(&mut rig, &weights, 0..7)));
 }
 
 #[test]

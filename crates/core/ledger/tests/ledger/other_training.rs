@@ -5,12 +5,15 @@ use wardround_ledger::{Decision, Outcome};
 use wardround_plan::ClipNorm;
 use wardround_protocol::{Range, Settings, Steering};
 
-use crate::gate::{long_study, lose_a_sum, saves};
+use crate::gate::{flaw_in_the_log, long_study, lose_a_sum, saves};
 use crate::retries::{restore, wait};
 use crate::rig::*;
 
 const WEIGHTS: [u32; 12] = [90, 60, 45, 40, 30, 25, 20, 20, 15, 12, 10, 10];
 const FIXED: ClipNorm = ClipNorm::Fixed(0.1);
+const BELOW_ALL: ClipNorm = ClipNorm::Fixed(1e-5);
+/// It is in the size class of the usual update, so the reports do not show who is clipped.
+const AMONG_ALL: ClipNorm = ClipNorm::Fixed(2.9e-4);
 
 #[test]
 fn the_same_sites_retry_under_other_settings_only_if_none_may_be_clipped() {
@@ -21,7 +24,11 @@ fn the_same_sites_retry_under_other_settings_only_if_none_may_be_clipped() {
             (ClipNorm::Outliers, [true, true], false),
             (ClipNorm::Outliers, [true, false], false),
             (ClipNorm::Outliers, [false, true], false),
-            (FIXED, [false, false], false),
+            (FIXED, [false, false], true),
+            (FIXED, [true, true], false),
+            (FIXED, [true, false], false),
+            (FIXED, [false, true], false),
+            (BELOW_ALL, [true, false], true),
         ] {
             let (mut rig, weights) = (at_version_1(sites, sites, clip_norm), &WEIGHTS[..sites]);
             rig.updates = outlier[0].then_some((1, 0.5)).into_iter().collect();
@@ -41,7 +48,6 @@ fn the_same_sites_retry_under_other_settings_only_if_none_may_be_clipped() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: restore-warns-too-late")]
 fn the_root_learns_before_going_back_that_a_later_step_will_need_a_waiver_with_names() {
     let (mut rig, weights) = (at_version_1(5, 5, ClipNorm::Outliers), &WEIGHTS[..5]);
     rig.updates = [(1, 0.5)].into_iter().collect();
@@ -51,26 +57,38 @@ fn the_root_learns_before_going_back_that_a_later_step_will_need_a_waiver_with_n
     rig.steer(Steering::AllowRetry(rig.waiver(&[])));
     rig.updates.clear();
     assert!(saves(&mut rig, weights, 0..5));
-    let goes_on = saves(&mut rig, weights, 0..5);
-    assert!(goes_on || !named.is_empty(), "known issue: restore-warns-too-late: the second step waits");
+    assert!(!saves(&mut rig, weights, 0..5));
+    assert_eq!(named, Vec::from_iter((0..5).map(name)));
 }
 
 /// Its `task.step` is another, and the trainers' code may be too.
 #[test]
 fn a_step_that_may_have_clipped_a_site_is_not_repeated_under_the_waiver_for_the_same_sites() {
-    for (clip_norm, is_safe) in [(ClipNorm::Outliers, true), (FIXED, false)] {
+    for (clip_norm, is_safe) in
+        [(ClipNorm::Outliers, true), (FIXED, true), (BELOW_ALL, true), (AMONG_ALL, false)]
+    {
         let mut rig = at_version_1(5, 5, clip_norm);
         restore(&mut rig, 0);
         rig.steer(Steering::AllowRetry(rig.waiver(&[])));
         assert_eq!(saves(&mut rig, &WEIGHTS[..5], 0..5), is_safe);
         rig.steer(Steering::AllowRetry(rig.waiver(&[0, 1, 2, 3, 4])));
         assert!(saves(&mut rig, &WEIGHTS[..5], 0..5));
+        assert_eq!(flaw_in_the_log(&mut rig), None);
     }
 }
 
 #[test]
+fn a_step_that_clipped_nobody_is_not_repeated_with_all_sites_clipped() {
+    let mut rig = at_version_1(5, 5, FIXED);
+    restore(&mut rig, 0);
+    rig.steer(Steering::AllowRetry(rig.waiver(&[])));
+    rig.update = 0.5;
+    assert!((0..4).all(|_| !saves(&mut rig, &WEIGHTS[..5], 0..5)) && wait(&rig, 0..5).is_some());
+}
+
+#[test]
 fn a_study_with_sites_to_spare_goes_on_by_itself_under_other_settings() {
-    let mut rig = at_version_1(12, 6, FIXED);
+    let mut rig = at_version_1(12, 6, AMONG_ALL);
     lose_a_sum(&mut rig, &WEIGHTS, 0..12);
     set_rate(&mut rig, 0.05);
     assert_eq!(wait(&rig, 0..12), None);

@@ -145,7 +145,11 @@ fn no_sum_is_opened_in_which_a_forger_has_hidden_that_honest_sites_were_clipped(
         seal_beside(&mut rig, forged);
         let Decision::Investigate(inquiry) = rig.conclude() else { panic!("no inquest") };
         assert_eq!((inquiry.after, Some(inquiry.row as usize)), (Pass::Reports, report_row));
-        assert!(!rig.events.contains(&Event::Opened { round: 2, idle_sites: Vec::new() }));
+        assert!(!rig.events.contains(&Event::Opened {
+            round: 2,
+            idle_sites: Vec::new(),
+            clipped_evenly: false
+        }));
         assert!(rig.ledger.suspended().contains(&name(0)));
     }
 }

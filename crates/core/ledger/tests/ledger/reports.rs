@@ -21,7 +21,7 @@ fn a_round_whose_updates_outgrew_their_bounds_is_repeated_with_no_update_opened(
     rig.order(decision);
     assert!(rig.events.contains(&Event::Aborted { round: 2, reason: AbortReason::Recalibrate }));
     assert!(rig.ledger.suspended().is_empty());
-    assert!(!rig.events.contains(&Event::Opened { round: 2, idle_sites: Vec::new() }));
+    assert!(!rig.events.contains(&Event::Opened { round: 2, idle_sites: Vec::new(), clipped_evenly: false }));
 
     rig.play_until(Stage::Reports);
     assert!(matches!(rig.send_mask_keys(0..THRESHOLD).review_reports(), Decision::OpenSum { .. }));
@@ -57,7 +57,7 @@ fn the_second_pass_begins_only_after_the_first_and_only_once() {
     assert_eq!(rig.requests_for_shares(), [Secret::ReportSeed, Secret::MaskKey]);
     assert_eq!(rig.decide(rig.opening()), Outcome::NoOp);
     rig.send_mask_keys(0..THRESHOLD).open();
-    assert_eq!(*rig.last_event(), Event::Opened { round: 1, idle_sites: Vec::new() });
+    assert_eq!(*rig.last_event(), Event::Opened { round: 1, idle_sites: Vec::new(), clipped_evenly: false });
     assert_eq!(rig.requests_for_shares(), [Secret::ReportSeed, Secret::SelfSeed]);
     assert_eq!(rig.decide(rig.opening()), Outcome::NoOp);
 }

@@ -34,7 +34,7 @@ pub struct Updates<T> {
     pub weights: BTreeMap<T, u32>,
     /// How many of those sites were idle. `None` stands for as many as in the sum that it is compared with.
     pub idle: Option<u32>,
-    /// A version has been saved on this model since, so that a new sum belongs to a repeated step.
+    /// The study has left this model since, so that a new sum belongs to a repeated step.
     pub is_repeated: bool,
     /// The sites whose terms may have changed by an unknown amount, as under another blur. They do not cancel, and hide nobody.
     pub altered: BTreeSet<T>,

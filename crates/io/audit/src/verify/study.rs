@@ -131,7 +131,7 @@ impl Study {
                 let (newest, hash) = self.newest();
                 ensure((after, Some(version)) == (newest, due_number), Flaw::WrongGap)?;
                 self.models.insert(version, hash);
-                self.retries.restore(version, after);
+                self.retries.renumber(version);
             }
             Event::Convicted { site, conviction } => self.convict(site, &conviction, roster, root_key)?,
             Event::Amended { settings, .. } => self.amend(&settings, format)?,
@@ -163,13 +163,18 @@ impl Study {
                 self.retries.seal(round, &sites, &weights, &self.charter, format)?;
             }
             Event::Confirmed { round } => self.round(round)?.confirm()?,
-            Event::Opened { round, idle_sites } => {
+            Event::Opened { round, idle_sites, clipped_evenly } => {
                 self.round(round)?.open()?;
                 let weights = self.round(round)?.standing_weights();
                 let cap = self.retries.weight_cap();
                 ensure(!self.charter.is_lopsided(cap, weights.values().copied()), Flaw::LopsidedSum(round))?;
                 if !format.is_8() {
-                    self.retries.check_terms(round, &weights, &idle_sites, &self.charter)?;
+                    self.retries.check_terms(
+                        round,
+                        &weights,
+                        (&idle_sites, clipped_evenly),
+                        &self.charter,
+                    )?;
                 }
                 self.retries.open(weights);
             }

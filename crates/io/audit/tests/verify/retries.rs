@@ -13,7 +13,7 @@ pub fn retry(opened: &str, between: impl FnOnce(&Story) -> Vec<Event>) -> Story 
     let opening = [
         Event::Sealed { round: 2, sites: names(opened) },
         Event::Confirmed { round: 2 },
-        Event::Opened { round: 2, idle_sites: Vec::new() },
+        Event::Opened { round: 2, idle_sites: Vec::new(), clipped_evenly: false },
     ];
     for event in opened.split(' ').map(|site| accepted(2, site)).chain(opening) {
         story.insert_before("2 abort", event);
@@ -91,7 +91,7 @@ fn a_retry_that_differs_by_three_sites_is_rejected_if_one_of_them_is_shown() {
 fn a_round_that_opened_only_its_size_reports_binds_no_retry_but_may_be_followed_by_an_inquest() {
     let mut story = retry("a b c", |_| vec![Event::InquestOpened { round: 2, row: 0 }]);
     assert_eq!(story.flaw(), Some(Flaw::UnsafeRetry(3)));
-    story.events.retain(|(_, step)| !matches!(step, Step::Record(it) if **it == Event::Opened { round: 2, idle_sites: Vec::new() }));
+    story.events.retain(|(_, step)| !matches!(step, Step::Record(it) if **it == Event::Opened { round: 2, idle_sites: Vec::new(), clipped_evenly: false }));
     assert_eq!(story.flaw(), None);
 }
 
@@ -198,7 +198,7 @@ fn an_aborted_sum_still_binds_after_its_retry_was_saved() {
         add(Story::new().event(&format!("{round} cohort")).clone());
         sites.split(' ').for_each(|site| add(accepted(round, site)));
         add(Event::Sealed { round, sites: names(sites) });
-        [Event::Confirmed { round }, Event::Opened { round, idle_sites: Vec::new() }]
+        [Event::Confirmed { round }, Event::Opened { round, idle_sites: Vec::new(), clipped_evenly: false }]
             .into_iter()
             .for_each(&mut add);
         if round == 2 {
@@ -215,8 +215,10 @@ fn an_aborted_sum_still_binds_after_its_retry_was_saved() {
 /// Round 3 saves the sites of round 2 without d.
 #[test]
 fn leaving_out_the_lines_that_open_a_sum_does_not_hide_an_unsafe_retry() {
-    let (confirmed, opened) =
-        (Event::Confirmed { round: 2 }, Event::Opened { round: 2, idle_sites: Vec::new() });
+    let (confirmed, opened) = (
+        Event::Confirmed { round: 2 },
+        Event::Opened { round: 2, idle_sites: Vec::new(), clipped_evenly: false },
+    );
     for (reason, left_out, phase) in [
         (AbortReason::Garbage, vec![&confirmed, &opened], "sealed"),
         (AbortReason::Recalibrate, vec![&confirmed, &opened], "sealed"),

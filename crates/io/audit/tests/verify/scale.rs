@@ -97,7 +97,7 @@ fn round_events(round: u64, sites: &[String]) -> Vec<Event> {
     events.extend([
         Event::Sealed { round, sites: names(&all) },
         Event::Confirmed { round },
-        Event::Opened { round, idle_sites: Vec::new() },
+        Event::Opened { round, idle_sites: Vec::new(), clipped_evenly: false },
         saved(round, round, &all),
     ]);
     events

@@ -113,5 +113,5 @@ fn open(story: &mut Story, round: u64, base: u64, weights: &[(&str, u32)], idle_
     }
     story.add("seal", Event::Sealed { round, sites: weights.iter().map(|(site, _)| name(site)).collect() });
     story.add("confirm", Event::Confirmed { round });
-    story.add("open", Event::Opened { round, idle_sites: idle_sites.into() });
+    story.add("open", Event::Opened { round, idle_sites: idle_sites.into(), clipped_evenly: false });
 }

@@ -42,7 +42,8 @@ const USUAL_UPDATE: f32 = 1e-4;
 #[test]
 fn no_history_lets_a_reader_solve_for_a_site_that_no_waiver_names() {
     let count = count_or(60);
-    let histories: Vec<_> = (0..count).into_par_iter().map(|seed| History::play(seed, false)).collect();
+    let seeds = operator::traced_seed().map_or(0..count, |seed| seed..seed + 1);
+    let histories: Vec<_> = seeds.into_par_iter().map(|seed| History::play(seed, false)).collect();
     for sites in SIZES {
         let of_size = || histories.iter().filter(|it| it.weights.len() == sites);
         let total = |count: fn(&History) -> usize| of_size().map(count).sum::<usize>();
@@ -132,7 +133,7 @@ struct History {
     eras: Vec<usize>,
     /// For each era, the [terms](Self::uploads) of each opened sum.
     sums: BTreeMap<usize, Vec<Vec<(f64, f64)>>>,
-    /// The eras and the sites that any waiver has covered.
+    /// The eras and the sites that a waiver covers. It ends for an era once a version is saved there.
     waived: BTreeSet<(usize, usize)>,
     waited_for_the_same_sites: bool,
     waited_for_names: bool,
@@ -310,6 +311,7 @@ impl History {
         (new.forecast, new.metrics) = (learned, self.operator.as_mut().and_then(Operator::figures));
         self.rig.order(Decision::Save(new));
         self.eras.push(era + 1);
+        self.waived.retain(|&(of, _)| of != era);
         self.has_switched = false;
         Some(())
     }
@@ -398,7 +400,10 @@ impl History {
                     opening.judge(&[], &Words::from_signed(MARK_WIDTH, &[0]), &rig.model, &[]).unwrap().next;
                 match rig.ledger.format() {
                     Some(8) => (Decision::Open(forecast), Some(learned)),
-                    _ => (Decision::OpenSum { forecast, idle_sites }, Some(learned)),
+                    _ => (
+                        Decision::OpenSum { forecast, idle_sites, clipped: opening.clipped_sites() },
+                        Some(learned),
+                    ),
                 }
             }
             Review::Repeat(Repeat { cause, next }) => {

@@ -66,6 +66,7 @@ struct Moment {
     promises: Promises,
     eras: Vec<usize>,
     idle: BTreeSet<usize>,
+    waived: BTreeSet<(usize, usize)>,
     sums: BTreeMap<usize, Vec<Vec<(f64, f64)>>>,
 }
 
@@ -259,6 +260,7 @@ impl History {
             eras: self.eras.clone(),
             idle: self.idle.clone(),
             sums: self.sums.clone(),
+            waived: self.waived.clone(),
         };
         self.operator().backups.push(moment);
     }
@@ -286,7 +288,7 @@ impl History {
         let (ledger, lines) = moment.backup.restore(&rig.authority);
         self.promises.lock().unwrap().go_on_from(moment.promises, &ledger, &lines);
         (rig.ledger, rig.lines) = (ledger, [moment.lines, lines].concat());
-        (self.eras, self.sums) = (moment.eras, moment.sums);
+        (self.eras, self.sums, self.waived) = (moment.eras, moment.sums, moment.waived);
         (self.idle, self.has_switched) = (moment.idle, true);
         rig.now = rig.now + Duration::from_secs(1);
         rig.apply(Command::Found { format, replicas: [0, 1, 2].into(), aggregators: [].into() });
@@ -350,12 +352,10 @@ impl History {
     }
 
     fn verify_the_log(&mut self) {
-        self.rig.apply(Command::Checkpoint);
-        let export = String::from_iter(self.rig.lines.iter().map(|line| format!("{}\n", line.trim_end())));
+        let flaw = crate::gate::flaw_in_the_log(&mut self.rig);
         if traced_seed().is_some() {
-            println!("{export}");
+            self.rig.lines.iter().for_each(|line| println!("{}", line.trim_end()));
         }
-        let flaw = wardround_audit::verify(export.as_bytes(), &root().public(), &Default::default()).err();
         self.promises.lock().unwrap().require(Promise::LogVerifies, flaw.is_none(), || format!("{flaw:?}"));
     }
 }

@@ -23,7 +23,7 @@ impl Rig {
         if self.ledger.format() == Some(8) {
             return Decision::Open(forecast);
         }
-        Decision::OpenSum { forecast, idle_sites: 0 }
+        Decision::OpenSum { forecast, idle_sites: 0, clipped: wardround_plan::ClippedSites::Nobody }
     }
 
     /// A decision to repeat the round after this pass, whatever the size reports say.
