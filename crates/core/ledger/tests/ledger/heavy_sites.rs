@@ -346,6 +346,31 @@ fn a_heavy_newcomer_cannot_stop_a_retry_and_is_counted_in_the_next_version() {
 }
 
 #[test]
+fn a_waived_site_that_is_back_is_invited_to_balance_the_others() {
+    const WEIGHTS: [u32; 7] = [80, 60, 2, 2, 2, 2, 100];
+    let mut rig = long_study(7, 5, |_| {});
+    lose_a_sum(&mut rig, &WEIGHTS, 0..7);
+    rig.steer(Steering::AllowRetry(rig.waiver(&[6])));
+    deal(&mut rig, &WEIGHTS);
+    abort_as_lopsided(&mut rig, 0..6);
+    assert_eq!(Leader::new(0..7).next(&rig).1, Decision::Invite((0..7).map(name).collect()));
+}
+
+#[test]
+fn with_named_sums_a_waived_site_that_is_back_is_invited_to_balance_the_others() {
+    const WEIGHTS: [u32; 7] = [80, 60, 2, 2, 2, 2, 100];
+    let mut rig = long_study(7, 5, |charter| {
+        charter.sums = serde_json::from_str(r#"{"patients": {"limit": 1000.0, "shape": []}}"#).unwrap();
+    });
+    rig.proves = false;
+    caps_of(&mut rig, &[&WEIGHTS]);
+    rig.steer(Steering::AllowRetry(rig.waiver(&[6])));
+    deal(&mut rig, &WEIGHTS);
+    abort_as_lopsided(&mut rig, 0..6);
+    assert_eq!(Leader::new(0..7).next(&rig).1, Decision::Invite((0..7).map(name).collect()));
+}
+
+#[test]
 fn a_retry_does_without_a_newcomer_that_only_absent_sites_of_the_opened_sum_would_balance() {
     let mut rig = Rig::new();
     deal(&mut rig, &[50, 50, 50, 2, 2, 2, 2]);

@@ -134,6 +134,11 @@ impl<T: Ord + Copy> Rule<T> {
         self.opened.iter().any(|set| set.contains(&site))
     }
 
+    /// Whether the site is in an opened sum, even if it is exempt.
+    pub fn has_counted(&self, site: T) -> bool {
+        self.whole.iter().any(|set| set.contains(&site))
+    }
+
     pub fn allows(&self, sites: impl IntoIterator<Item = T>) -> bool {
         if !self.applies() {
             return true;
