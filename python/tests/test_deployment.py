@@ -135,6 +135,25 @@ def test_the_agent_for_a_series_leaves_a_run_to_the_agent_that_it_has(mishaps):
     assert "another agent of this kit" in mishaps.attempt(agent.format("third.state", "test-1")).stderr
 
 
+@pytest.mark.parametrize("owners_study", ["test", "test-1"])
+def test_so_it_does_if_it_comes_up_first_after_a_reboot(mishaps, owners_study):
+    sign_series(mishaps, 2, rounds=10_000)
+    start_run(mishaps, 1)
+    mishaps.start_agents(*SITES, options=f"--study {owners_study}")
+    wait_for(lambda: mishaps.given("a"), "the first round")
+    mishaps.end("a")
+    agent = f"site --kit a --state second.state --study test -- {sys.executable} train.py"
+    mishaps.start("second", command(agent), SITE="a")
+    wait_for(lambda: "the trainer is ready" in mishaps.log("second"), "the second agent")
+    assert "study=test-2" in mishaps.log("second") and not (mishaps.folder / "second.state/test-1").exists()
+
+    mishaps.end("second")
+    state = "a.state/test-1" if owners_study == "test" else "a.state"
+    (mishaps.folder / state).rename(mishaps.folder / "second.state/test-1")
+    mishaps.start("moved", command(agent), SITE="a")
+    wait_for(lambda: mishaps.given("moved"), "a round with the folder that was moved")
+
+
 def test_a_rebooted_agent_returns_to_the_run_under_way_and_an_extended_run_comes_after_it(mishaps):
     sign_series(mishaps, 2, max_rounds=3)
     # The list of ended runs is never written through a link that a trainer has left for it.

@@ -16,8 +16,8 @@ mod workers;
 
 pub use agent::{
     ACCUSATION, Agent, RECEIPTS_FILE, SpendingHold, Stopped, Storage, accept_restore, charter_served_by,
-    check_state_owner, erase_round_secrets, is_state_folder, memory_on, receipts_before_restores,
-    stored_memory,
+    check_state_owner, erase_round_secrets, has_worked_for, is_state_folder, memory_on,
+    receipts_before_restores, stored_memory,
 };
 pub use wardround_client::failover::{Link, ModelPieces, UploadPieces};
 pub use wardround_site_machine as machine;

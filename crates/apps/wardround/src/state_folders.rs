@@ -14,7 +14,7 @@ use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Approval, Name, open_in_kit};
-use wardround_site::is_state_folder;
+use wardround_site::{has_worked_for, is_state_folder};
 
 #[derive(PartialEq, Serialize, Deserialize)]
 pub struct StateFolder {
@@ -114,12 +114,31 @@ pub fn has_unaware_trainer(kit: &Path, state: &StateFolder) -> io::Result<bool> 
     Ok(lock_range(&file, libc::F_OFD_GETLK, libc::F_WRLCK, line as u64, 1)? != libc::F_UNLCK)
 }
 
-/// Two agents of one hospital in one study would take each other's place in every round.
+/// Why a study is another agent's.
 #[derive(Debug, thiserror::Error)]
-#[error(
-    "another agent of this kit is working for {0}; stop that one first, or give this one another --study"
-)]
-pub struct HasAnAgent(Name);
+pub enum HasAnAgent {
+    /// Two agents of one hospital in one study would take each other's place in every round.
+    #[error(
+        "another agent of this kit is working for {0}; stop that one first, or give this one another --study"
+    )]
+    Running(Name),
+    #[error(
+        "another agent of this kit keeps the state of {0} in {1}; start that agent, or make that folder the subfolder {0} of this one's --state"
+    )]
+    HasItsState(Name, PathBuf),
+}
+
+/// Fails if this run of a series was begun in another folder than `own`, which then has its local tensors and receipts.
+pub fn leave_run_to_its_folder(approval: &Approval, own: &Path) -> anyhow::Result<()> {
+    let has_the_run =
+        |it: &StateFolder| it.study == approval.study && has_worked_for(&it.folder, approval.charter);
+    match in_kit(approval.kit())?.into_iter().find(has_the_run) {
+        Some(other) if !has_worked_for(own, approval.charter) => {
+            Err(HasAnAgent::HasItsState(other.study, other.folder).into())
+        }
+        _ => Ok(()),
+    }
+}
 
 /// Keeps every other agent of the kit from working for this charter, until the result is dropped.
 ///
@@ -134,7 +153,7 @@ pub fn become_the_agent_for(approval: &Approval) -> Result<Option<File>, HasAnAg
         io::Result::Ok((lock_range(&kit, libc::F_OFD_GETLK, libc::F_WRLCK, byte, 1)? != libc::F_UNLCK, kit))
     };
     match lock() {
-        Ok((true, _)) => Err(HasAnAgent(approval.study.clone())),
+        Ok((true, _)) => Err(HasAnAgent::Running(approval.study.clone())),
         locked => Ok(locked.ok().map(|(_, kit)| kit)),
     }
 }

@@ -77,6 +77,9 @@ pub async fn run(Args { kit: kit_dir, state, study, longest_poll, monitor, train
         // This comes before the kit lists the folder, or `report` would give its receipts to this study.
         let approval = approvals.choose(Some(study))?;
         check_state_owner(folder, &kit, approval.charter)?;
+        if series.is_some() {
+            state_folders::leave_run_to_its_folder(&approval, folder)?;
+        }
         Disk::open(folder)?;
         // While it waits for its folder to be hidden, it must not keep out an agent that returns to its own.
         drop(state_folders::become_the_agent_for(&approval)?);
