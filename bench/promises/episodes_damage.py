@@ -9,7 +9,7 @@ from pathlib import Path
 from disks import PAGE_BYTES
 from episodes import ADAM, episode, storm, while_the_leader_dies
 from record import now
-from stage import Stage
+from stage import NO_LOG_TO_COPY, Stage
 from trials import Trial
 
 LOG_FILES = ("log.wal", "log.wal.copy")
@@ -77,7 +77,7 @@ def start_or_mend(stage: Stage, **case: object) -> None:
     if not (is_back := comes_back()):
         said = stage.call("cluster", "mend-logs", *[f"data-{node}" for node in stage.nodes]).stderr.decode()
         is_back = comes_back()
-    stage.record.add("stops", site=None, cause="have lost their logs", t0=began, t1=now())
+    stage.record.add("stops", site=None, cause=NO_LOG_TO_COPY, t0=began, t1=now())
     stage.record.add("mendings", **case, is_back=is_back, said=said and said[-200:])
     if not is_back:
         # No real operator has these sound copies. They let the episode go on to its next case.

@@ -11,7 +11,7 @@ from pathlib import Path
 from blake3 import blake3
 from episodes import ADAM, back_up, episode
 from record import now
-from stage import GaveUp, Stage
+from stage import NO_LOG_TO_COPY, GaveUp, Stage
 from trials import Trial
 
 
@@ -61,6 +61,9 @@ def wrong_folder(stage: Stage) -> None:
                 for process in nodes:
                     process.kill()
                     process.wait()
+        # The next cluster gets fresh kits, since those that have served one found no other.
+        for node in stage.nodes:
+            Path(f"node-{node}/milestone.json").unlink()
 
     stage.begin(3, [Trial("adam", 5, 4, optimizer=ADAM)], before_start=run_an_earlier_cluster)
     for choose in (lambda: stage.followers()[0], stage.leader):
@@ -130,7 +133,7 @@ def missing_logs(stage: Stage) -> None:
     time.sleep(10)
     with stage.lock:
         stage.kill(*stage.nodes)
-        stage.record.add("stops", site=None, cause="have lost their logs", t0=began, t1=now())
+        stage.record.add("stops", site=None, cause=NO_LOG_TO_COPY, t0=began, t1=now())
     for folder in folders:
         note_files(stage, f"the audit lines and models in {folder}", before[folder], folder)
         shutil.rmtree(folder / "log", ignore_errors=True)
