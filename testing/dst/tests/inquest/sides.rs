@@ -88,11 +88,17 @@ fn nothing_that_sites_can_read_shows_the_side_while_the_round_needs_them() {
         assert_eq!((round.stage(), round.count()), (Stage::Unmask, (2, 3)));
         let lines =
             Vec::from_iter(alliance.events.iter().skip_while(|it| !matches!(it, Event::Sealed { .. })));
-        // Keys and signatures differ from round to round, so only the sizes of a site's events can be compared.
-        let heard = Vec::from_iter(alliance.hospitals[0].heard.iter().map(|it| codec::encode(it).len()));
+        let sizes = Vec::from_iter(alliance.hospitals[0].heard.iter().map(|it| codec::encode(it).len()));
         let text = serde_json::to_string(&alliance.hospitals[0].heard).unwrap();
         assert!(!text.contains("plus") && !text.contains("minus"));
-        let view = format!("{:?}", (screened, applied, round.progress(), lines, heard));
+        // The ring, digests and signatures differ from round to round. All else after the confirmations must be equal.
+        let late =
+            Vec::from_iter(alliance.hospitals[0].heard.iter().filter(|it| it.cursor.stage > Stage::Confirm));
+        assert!(!late.is_empty());
+        let text = serde_json::to_string(&late).unwrap();
+        let is_random = |word: &&str| word.len() >= 32 && word.bytes().all(|it| it.is_ascii_hexdigit());
+        let heard = Vec::from_iter(text.split('"').filter(|word| !is_random(word))).concat();
+        let view = format!("{:?}", (screened, applied, round.progress(), lines, sizes, heard));
         views[round.side().unwrap() as usize] = Some(view);
     }
     assert_eq!(views[0], views[1]);
