@@ -68,15 +68,6 @@ pub fn charter_served_by(folder: &Path) -> Option<Digest> {
     newest(std::fs::read(folder.join(FILE)).ok()?).map(|it| it.owner.study)
 }
 
-/// Whether an agent with this state folder has joined a round under this charter.
-pub fn has_worked_for(folder: &Path, charter: Digest) -> bool {
-    let saved = std::fs::read(folder.join(FILE)).ok().and_then(newest);
-    // Accepting a restore empties the memory, and keeps the local tensors.
-    let was_restored = || super::receipts_before_restores(folder).is_ok_and(|files| !files.is_empty());
-    saved.as_ref().is_none_or(|it| it.owner.study == charter)
-        && (saved.is_some_and(|it| it.memory != Memory::default()) || was_restored())
-}
-
 /// Fails if an agent of this kit and charter would refuse the folder as another's.
 pub fn check_state_owner(folder: &Path, kit: &Kit, study: Digest) -> Result<(), Stopped> {
     let owner = Owner { root: kit.root, site: kit.name(), study };
