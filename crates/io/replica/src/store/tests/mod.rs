@@ -356,6 +356,8 @@ struct Stateless;
 impl ByteMachine for Stateless {
     fn after_entry(&self) {}
 
+    fn after_restore(&self, _: crate::Place) {}
+
     fn may_start(&self, _: &crate::Logs) -> io::Result<bool> {
         Ok(true)
     }
