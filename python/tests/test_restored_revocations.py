@@ -1,6 +1,9 @@
 """A node's kit carries revocations across the restore of an earlier backup."""
 
+import shutil
+
 from alliance import NODES
+from cluster import wait_for
 from mishaps import flip_a_bit
 
 
@@ -39,3 +42,19 @@ def test_a_damaged_note_of_revocations_does_not_count_as_none(mishaps):
     assert run.returncode != 0 and "revoked.json" in run.stderr
     run = mishaps.attempt("cluster restore backup --kit node-2 --data data-2")
     assert run.returncode == 0 and "the site a is revoked" in run.stderr
+
+
+def test_a_site_that_got_a_new_key_after_the_backup_is_not_told_that_this_key_is_revoked(mishaps):
+    """Its agent would exit, where it should wait for the operator to repeat the enrolment."""
+    mishaps.start_nodes()
+    mishaps.enrol_sites("a")
+    mishaps.operate("cluster backup backup")
+    mishaps.operate("roster revoke a")
+    shutil.move(mishaps.folder / "a", mishaps.folder / "stolen")
+    mishaps.admit("a", "--new-key a")
+    mishaps.operate("roster add a.admission")
+    mishaps.restore()
+    assert "revoked" in mishaps.attempt("status --kit stolen").stderr
+    assert "revoked" not in mishaps.attempt("status --kit a").stderr
+    mishaps.operate("roster add a.admission")
+    wait_for(lambda: mishaps.attempt("status --kit a").returncode == 0, "the new key to be served")

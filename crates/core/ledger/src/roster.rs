@@ -48,7 +48,7 @@ impl Roster {
                 self.authorize(&member.name, now).map(drop)
             }
             (Role::Site, _) if self.keys.contains(&member.key) => Err(Refusal::Revoked),
-            (Role::Site, _) if self.revoked.contains(&member.name) => Err(Refusal::Revoked),
+            // A revoked site's new key is among these, so that its agent waits to be enrolled.
             (Role::Site, _) => Err(Refusal::NotEnrolled),
             // A cluster key only issues certificates. As a caller, a stolen one could never be revoked.
             (Role::Cluster { .. }, _) => Err(Refusal::Forbidden),

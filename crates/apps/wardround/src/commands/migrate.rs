@@ -114,13 +114,19 @@ fn nodes_of_dev(dir: &Path) -> Result<Vec<(PathBuf, PathBuf)>> {
     Ok(places)
 }
 
-fn open(kit: &Path, data: &Path) -> Result<Folder> {
-    ensure!(data.is_dir(), "there is no folder {}", data.display());
+/// Fails if root would write into a data folder that is another user's.
+pub(super) fn keep_root_out_of(data: &Path) -> Result<()> {
     ensure!(
-        !geteuid().is_root() || fs::metadata(data)?.uid() == 0,
+        !geteuid().is_root() || !fs::metadata(data).is_ok_and(|folder| folder.uid() != 0),
         "{} belongs to another user, who could not read the files that root makes there; run this as that user",
         data.display()
     );
+    Ok(())
+}
+
+fn open(kit: &Path, data: &Path) -> Result<Folder> {
+    ensure!(data.is_dir(), "there is no folder {}", data.display());
+    keep_root_out_of(data)?;
     let disk = match Disk::open(data) {
         Err(error) if error.kind() == ErrorKind::ResourceBusy => {
             bail!("{} is in use, or is named twice; stop every node of the cluster first", data.display())

@@ -117,7 +117,8 @@ fn the_roster_shuts_out_a_revoked_node_a_revoked_name_and_a_former_operator() {
     let check = |member: &Membership, now| rig.ledger.roster().check(member, now);
     let node = admit("node-7", Role::Node { id: 7 }, &SigningKey::generate());
     assert_eq!(check(&node.body, rig.now), Err(Refusal::Revoked));
-    assert_eq!(check(&membership(0, &key(100)).body, rig.now), Err(Refusal::Revoked));
+    assert_eq!(check(&membership(0, &key(0)).body, rig.now), Err(Refusal::Revoked));
+    assert_eq!(check(&membership(0, &key(100)).body, rig.now), Err(Refusal::NotEnrolled));
     assert_eq!(check(&operator(), MEMBERSHIPS_END), Ok(()));
     assert_eq!(check(&operator(), Time(MEMBERSHIPS_END.0 + 1)), Err(Refusal::MembershipEnded));
 }
