@@ -11,6 +11,8 @@ From format 9 on, every replica checks the signatures of keys, deals, confirmati
 **Why it stays.** Raft tolerates nodes that crash, which is what the requirements ask for. It lets whoever claims a later term replace a follower's whole state.
 A snapshot never passes through the ledger's checks, so it would not help if every replica checked every entry. Tolerating one liar takes Byzantine consensus, with at least four replicas and a separate signing key for each.
 
+No other protocol would do with three replicas (Dwork, Lynch and Stockmeyer, 1988). Let A and C be cut off from each other, and let B lie. To A it behaves as an honest replica does after C has crashed, and to C as one does after A has. Each of them must go on, since it cannot tell that from one crash. So A saves one model as the next version, C saves another, and one of them must be withdrawn.
+
 **What limits it.** No update is revealed, because sites check every step for themselves. `audit verify` rejects a log with a forged upload, conviction, withdrawal or operator's act,
 and sites' receipts show a log that was replaced. [Kits without a vote](bug-kits-without-a-vote.md) can do none of this. The way back is to revoke the node, rotate the cluster key and restore a backup from before the theft.
 

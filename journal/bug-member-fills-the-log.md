@@ -11,3 +11,5 @@
 **The tests.** `a_day_of_forbidden_requests_by_a_member_adds_few_lines` and the test after it, in [`src/refusals/mod.rs`](../crates/apps/coordinator/src/refusals/mod.rs).
 
 **The cost.** A member that has spent its credit may get no verdict on a refused request until the next round, or for some minutes. Each request still costs processor time until the member is revoked, and a node's restart renews the credit.
+
+No node can avoid that time, since it must decrypt and read a request to learn that it is forbidden.

@@ -3,6 +3,7 @@
 import contextlib
 
 import wardround
+from alliance import free_port
 from cluster import wait_for
 from known_issue import known_issue, promise
 from mishaps import within
@@ -61,3 +62,19 @@ def test_the_audit_log_does_not_name_the_one_honest_site_whose_tensor_has_few_va
     wait_for(lambda: scripted.audit("withdrew") or scripted.status()["version"] == 2, "the second version")
     named = {line["site"] for line in scripted.audit("withdrew") if line["cause"] == "few_values"}
     promise(not named, f"it names {named}")
+
+
+@known_issue("rare-stalls-of-replicas")
+def test_a_replica_rejoins_after_all_its_peers_were_replaced(mishaps):
+    mishaps.start_nodes()
+    mishaps.operate("cluster wait")
+    mishaps.end("node-3")
+    for old, new in (1, 4), (2, 5):
+        url = f"https://127.0.0.1:{free_port()}"
+        mishaps.write("root/cluster.toml", (mishaps.folder / "operator/cluster.toml").read_text())
+        mishaps.run(f"alliance issue node {new} --url {url} --root root --out node-{new}")
+        mishaps.start_node(new)
+        mishaps.operate(f"cluster replace {old} {new} {url}")
+        mishaps.end(f"node-{old}")
+    mishaps.start_node(3)
+    promise(within(15, lambda: mishaps.ask_afresh(3, "status")), "it knows none of the present replicas")
