@@ -77,10 +77,10 @@ impl Base {
     pub fn only(self, wanted: impl Fn(&Tensor) -> bool) -> Self {
         let Self { file, layout, ranges, mut left_out, failure } = self;
         let (kept, others): (Vec<_>, Vec<_>) =
-            Vec::from(layout).into_iter().zip(ranges).partition(|(tensor, _)| wanted(tensor));
-        left_out.extend(others.into_iter().map(|(tensor, range)| (tensor.name, range)));
-        let (tensors, ranges) = kept.into_iter().unzip();
-        Self { file, layout: Layout::new(tensors), ranges, left_out, failure }
+            layout.tensors().iter().zip(ranges).partition(|(tensor, _)| wanted(tensor));
+        left_out.extend(others.into_iter().map(|(tensor, range)| (tensor.name.clone(), range)));
+        let ranges = kept.into_iter().map(|(_, range)| range).collect();
+        Self { file, layout: layout.only(wanted), ranges, left_out, failure }
     }
 
     /// The names and places of the file's tensors that are not in this view.

@@ -8,7 +8,7 @@ use safetensors::{Dtype, SafeTensorError};
 
 use crate::layout::{STATISTICS_KEY, Statistic};
 use crate::ties::{self, TIES_KEY};
-use crate::{DType, Layout, ModelError, Opaque, ReadRange, Tensor};
+use crate::{DType, Layout, ModelError, Opaque, ReadRange, Tensor, header_text};
 
 /// The parsed start of a safetensors file. It may be a *view*, which lists [only](Self::only) some of the tensors.
 #[derive(Clone, Debug)]
@@ -62,7 +62,7 @@ impl Header {
             text_len => Ok(size_of::<u64>() + text_len as usize),
         };
         let data_start = data_start.map_err(ModelError::from)?;
-        let metadata = match serde_json::from_slice::<Metadata>(&file.read(size_of::<u64>()..data_start)?) {
+        let metadata = match header_text::parse(&file.read(size_of::<u64>()..data_start)?) {
             Ok(metadata) if metadata.data_len() == len - data_start => Ok(metadata),
             Ok(_) => Err(SafeTensorError::MetadataIncompleteBuffer),
             Err(error) => Err(SafeTensorError::InvalidHeaderDeserialization(error)),
@@ -76,9 +76,9 @@ impl Header {
 
     /// A view of the same file with only the tensors that are `wanted`.
     pub fn only(self, wanted: impl Fn(&Tensor) -> bool) -> Self {
-        let tensors = Vec::from(self.layout).into_iter().zip(self.ranges);
-        let (tensors, ranges) = tensors.filter(|(tensor, _)| wanted(tensor)).unzip();
-        Self { layout: Layout::new(tensors), ranges, data_start: self.data_start }
+        let tensors = self.layout.tensors().iter().zip(self.ranges);
+        let ranges = tensors.filter(|(tensor, _)| wanted(tensor)).map(|(_, range)| range).collect();
+        Self { layout: self.layout.only(wanted), ranges, data_start: self.data_start }
     }
 
     /// Where the tensor with this index in the layout lies in the file.
@@ -124,7 +124,8 @@ impl Header {
         let notes = metadata.metadata().as_ref().and_then(|entries| entries.get(STATISTICS_KEY));
         let notes: BTreeMap<String, Statistic> =
             serde_json::from_str(notes.map_or("{}", String::as_str)).map_err(ModelError::Statistics)?;
-        let (mut tensors, mut ranges) = (Vec::new(), Vec::new());
+        let (mut tensors, mut ranges) =
+            (Vec::with_capacity(entries.len()), Vec::with_capacity(entries.len()));
         for (name, info) in entries {
             let Some(&(dtype, _)) = TYPES.iter().find(|(_, theirs)| *theirs == info.dtype) else {
                 return Err(ModelError::UnsupportedType { name, dtype: info.dtype.to_string() });
