@@ -89,6 +89,20 @@ fn a_command_that_rejects_everything_for_a_while_leaves_no_site_out_for_long() {
     assert_eq!(study.implicated(), []);
 }
 
+#[test]
+fn a_study_that_needs_its_benched_sites_invites_them_without_a_wait() {
+    let rig = Rig::signed(7, 5, |charter| {
+        charter.sums = serde_json::from_str(r#"{"patients": {"limit": 1000.0, "shape": []}}"#).unwrap();
+    });
+    let mut study = Study::on(rig, 7, 7);
+    study.save(1, |_, attempt| attempt == 0);
+    for _ in 0..3 {
+        assert_eq!(study.implicated().len(), 7);
+        assert_eq!(study.leader.next(&study.rig).0, 0);
+        study.save(1, |_, _| false);
+    }
+}
+
 /// Whichever of two poisoners is counted spoils the first attempt at each version. One alone costs seven rounds at most.
 #[test]
 #[should_panic(expected = "known issue: two-poisoners")]
@@ -109,7 +123,10 @@ struct Study {
 
 impl Study {
     fn new(online: usize, invite: usize, quorum: usize) -> Self {
-        let mut rig = Rig::sized(invite, quorum);
+        Self::on(Rig::sized(invite, quorum), online, invite)
+    }
+
+    fn on(mut rig: Rig, online: usize, invite: usize) -> Self {
         rig.proves = false;
         rig.steer(Steering::Amend(Settings {
             rounds: 1_000,
