@@ -21,4 +21,5 @@ jobs:
           persist-credentials: false
       - run: cargo install cargo-audit --locked
       # OpenDP brings in an old nalgebra, whose flaw is in deserializing a matrix. We use only OpenDP's sampler.
-      - run: cargo audit --ignore RUSTSEC-2021-0070
+      # Its old rand is unsound only with the feature `log`, which is off.
+      - run: cargo audit --ignore RUSTSEC-2021-0070 --ignore RUSTSEC-2026-0097
