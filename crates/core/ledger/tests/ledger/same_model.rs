@@ -1,8 +1,10 @@
 //! Two studies do not train on one model, unless the root has signed for that.
 
+use std::time::Duration;
+
 use wardround_fixtures::CurrentStudy;
 use wardround_identity::{Digest, Name};
-use wardround_ledger::{Command, Outcome, Rejection};
+use wardround_ledger::{Command, Decision, Outcome, Rejection};
 use wardround_protocol::{Charter, Operation, Restoration, Risk, Settings, Stage, Steering};
 
 use crate::rig::*;
@@ -76,6 +78,25 @@ fn a_study_does_not_start_on_a_comparison_that_has_missed_another_start() {
     assert_eq!(rig.apply(third.1.clone()), Outcome::NotKept);
     compare(&mut rig, third.0);
     assert_eq!(rig.apply(third.1), Outcome::Done);
+}
+
+#[test]
+#[should_panic(expected = "known issue: step-remakes-a-taken-model")]
+fn no_round_is_invited_on_a_saved_model_that_another_study_trains_on() {
+    let mut rig = Rig::new();
+    let taken = rig.ledger.study().unwrap().newest().hash;
+    assert_eq!(start(&mut rig, Digest::of(b"another model"), &[]), Outcome::Done);
+    let settings = Settings { rounds: 5, ..rig.ledger.study().unwrap().settings().clone() };
+    rig.steer(Steering::Amend(settings));
+    rig.play_until(Stage::Unmask);
+    let mut remade = rig.send_releases(0..INVITED).numbered_version();
+    remade.version.hash = taken;
+    rig.order(Decision::Save(remade));
+    let invites = matches!(
+        Leader::new(0..INVITED).within(Duration::from_secs(60), &rig),
+        Some((_, Decision::Invite(_)))
+    );
+    assert!(!invites, "known issue: step-remakes-a-taken-model: the sites must refuse this round");
 }
 
 /// Starts a study called `second`.
