@@ -191,6 +191,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Two failures of the test suite on an overloaded machine](overloaded-suite.md)
 - [Seeded tests that vary what the operator does](operators-in-the-tests.md)
 - [Independent tests of the fixes after release 0.4.0](testing-the-fixes.md)
+- [The locked dependencies and published advisories](advisories.md)
 
 ## Bugs of release 0.2.0 that are fixed
 
@@ -360,19 +361,26 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 
 Independent tests of commit `93843a8` found most of these. Some came with the fix for another, and were in no release.
 
+- [A FLARE site that only scores never had a figure](bug-flare-scoring-site.md)
 - [A Flower client with batch normalization withdrew from every round](bug-numbered-counter.md)
 - [A `[sums]` table let two studies start from one model](bug-sums-hide-the-same-model.md)
 - [A backup could be replaced by a worse one](bug-backup-gets-worse.md)
+- [A bit that flips in a node's memory could change a round's metrics](bug-unchecked-flips.md)
 - [A blurred AUROC was far outside its stated error, and reached targets falsely](bug-blurred-areas.md)
 - [A crash could leave a stale tail beside a snapshot](bug-stale-tail-beside-a-snapshot.md)
 - [A cut-off node told agents that a running study had ended](bug-stale-end-of-study.md)
 - [A damaged line break brought back a budget's higher limit](bug-budget-drops-its-last-line.md)
 - [A deleted version stayed on the disks, or was still served](bug-deleted-version-stays.md)
+- [A fall of the cap on weights can show one site's update beside the last version](bug-cap-shows-a-site.md)
+- [A flood's last requests were not counted if their node stopped](bug-refusals-lost-at-a-stop.md)
 - [A folder that was migrated from stale reports could become the cluster](bug-lone-migrated-folder.md)
-- [A late update that named no round was counted in the next one](bug-unnamed-late-update.md)
-- [A member could add about 40 MB of audit lines a day](bug-member-fills-the-log.md)
+- [A forest over flags stalled with `changing_sites`](bug-forest-with-flags.md)
+- [A forest that a second study continued was wrong](bug-continued-forest.md)
+- [A list in `[settings]` crashed every Flower `client_fn`](bug-flower-list-settings.md)
 - [A metric named `provenance` hid the figures' provenance](bug-metric-named-provenance.md)
+- [A migrated study kept the faults of its first model](bug-old-first-models.md)
 - [A misplaced policy was ignored, and a study with "policy" in its name disabled the kit](bug-misplaced-policy.md)
+- [A misspelled safeguard below `[settings]` was signed as a trainer's setting](bug-misspelled-safeguard.md)
 - [A model that was loaded and saved lost its ties](bug-loaded-model-loses-ties.md)
 - [A node that is started on a backup destroys it](bug-node-on-a-backup.md)
 - [A noted tie counted twice in the clip](bug-tie-counts-twice.md)
@@ -380,7 +388,6 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A rebooted agent of a series went back to ended runs](bug-series-forgets-ended-runs.md)
 - [A repeated step had another blur, which showed where one site had moved](bug-blur-changes.md)
 - [A replica that cannot catch up kept the lead](bug-full-replica-leads.md)
-- [A replica that is resumed with its memory skips the recovery gate](bug-resumed-with-memory.md)
 - [A restarted trainer's update had the weight of the process before it](bug-stale-weight.md)
 - [A restore reset local tensors, and kept ones filled a quota](bug-local-tensors-and-room.md)
 - [A round can start without the room for its uploads](bug-room-for-uploads.md)
@@ -393,9 +400,11 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A site missed the round that waited for its hours](bug-hours-lose-invitation.md)
 - [A site that left a study kept its upload, with the secrets that unmask it](bug-secrets-after-leaving.md)
 - [A site that only scores had every round with named sums aborted](bug-scoring-site-disagrees.md)
+- [A site that only scores stopped SCAFFOLD at every other site](bug-scoring-site-in-algorithms.md)
 - [A site that was broken from the start spoiled the first version](bug-first-round-unclipped.md)
 - [A site whose samples changed after each task kept withdrawing](bug-changing-samples.md)
 - [A slip in its value let a safeguard below `[settings]` be signed](bug-slip-hides-a-misplaced-key.md)
+- [A small constant column made Table 1 refuse its result](bug-small-constant-column.md)
 - [A small site's only record was logged exactly](bug-lone-record.md)
 - [A step of zeros made the retry rule forget the sums on a model](bug-step-of-zeros.md)
 - [A study could start outside its signed time box](bug-start-outside-the-time-box.md)
@@ -409,10 +418,16 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A waiver for one site exposed another that had stopped moving](bug-idle-site-under-a-waiver.md)
 - [A wide table grew wrong trees](bug-wide-forests.md)
 - [A wrong `--out` replaced the root key, and a failed download destroyed the model behind a link](bug-out-replaces-keys.md)
+- [After a rejected model, a study that needs all its sites idled before each round](bug-bench-idles-every-round.md)
+- [After a restore, a paused study did not give the number for its waiver](bug-paused-study-hides-its-waiver.md)
+- [After a restore, a series' agents stayed with a later run](bug-series-stays-with-a-later-run.md)
+- [After going back, a forest's study could finish without all its trees](bug-forest-ends-short.md)
 - [After going back, a study with named sums asked for a waiver that could not help it](bug-waiver-omits-a-kept-site.md)
 - [After going back, the best version could be the untrained model](bug-best-is-the-untrained-model.md)
+- [After most machines are put back whole, `mend-logs` could join two histories](bug-restored-machines-reuse-ids.md)
 - [After one missed round, the largest hospital was never counted again](bug-heavy-site-never-returns.md)
 - [After the upgrade, a rule deleted a version that had reached its target under 0.4.0](bug-upgrade-forgets-a-target.md)
+- [An Arrow table's missing values were counted as a category](bug-arrow-nulls.md)
 - [An absent shown site made a worse version the best](bug-shown-site-spoils-the-best.md)
 - [An admission displaced another hospital, and old admissions undid renewals](bug-admissions-displace-members.md)
 - [An agent asked for a deleted version for ever](bug-deleted-download.md)
@@ -428,6 +443,9 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [Another learning rate between two sums on one model showed the clipped site's update](bug-other-training-shows-the-clipped.md)
 - [Approvals were matched by the shape of their names](bug-approvals-by-name.md)
 - [Approving a series ended the approval of another study](bug-series-ends-another-approval.md)
+- [Approving the series `covid` ended the approvals that release 0.4.0 stored for `covid-19` and `covid-20`](bug-old-studies-look-like-runs.md)
+- [At a reboot, two agents of a series swapped runs, and lost the local tensors](bug-series-agents-swap-runs.md)
+- [Blurred counts made a loss reach its target](bug-blurred-loss.md)
 - [Changed samples, or idle sites, left one site's update as the difference of two sums](bug-terms-differ.md)
 - [Cox regression diverged on a strong risk factor](bug-newton-overshoots.md)
 - [Damaged frozen tensors reached a restarted trainer](bug-damaged-frozen-part.md)
@@ -438,7 +456,6 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [Finished studies stayed in every snapshot, and slowed the later ones](bug-finished-studies-fill-snapshots.md)
 - [Flower's lists became one number, and a function's privacy mod ran](bug-flower-lists-and-mods.md)
 - [Forests had wrong leaves, lost columns and no gains](bug-forest-accuracy.md)
-- [Four ways in which milestones failed](bug-milestones-miss-cases.md)
 - [Frozen tensors were stored again and again](bug-frozen-tensors-stored-again.md)
 - [Going back across an upgrade showed one site's update](bug-old-sums-unweighed.md)
 - [Going back lost the bound on outliers](bug-restore-loses-clipping.md)
@@ -455,17 +472,18 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [One study's lost newest version stopped every backup](bug-lost-version-stops-backups.md)
 - [Pooling shards rounded a mean, and one hospital's count showed](bug-shards-rounded-means.md)
 - [Ranks that disagreed were counted](bug-ranks-differ.md)
-- [Rare stalls of a majority that runs](bug-rare-stalls-of-replicas.md)
 - [Refusals were logged under a study that they did not concern](bug-refusals-in-the-wrong-study.md)
-- [Renewed kits guarded nothing until the next audit line](bug-renewed-kits-guard-nothing.md)
 - [Rounding spoiled regressions with many columns or odd units](bug-regression-rounding.md)
 - [Running agents ignored a restored cluster's changes of nodes](bug-agents-lose-restored-cluster.md)
+- [SCAFFOLD asked for a step of zeros for good](bug-scaffold-repeats-zeros.md)
 - [SCAFFOLD saved a version made from noise while the sites' packages differed](bug-scaffold-mixed-packages.md)
 - [SCAFFOLD stopped after a restore, and once it had converged](bug-scaffold-stops.md)
+- [SCAFFOLD with `sharded=True` spoiled its first version](bug-scaffold-with-shards.md)
 - [Setting a limit on a full disk damaged the budget](bug-full-disk-damages-a-budget.md)
 - [Several commands said what was not so, or panicked on a full disk](bug-commands-say-untruths.md)
 - [Shown sites undercut a hospital's `least_quorum`](bug-shown-sites-undercut-the-quorum.md)
 - [Small entries filled the disks through the log](bug-log-outgrows-its-bound.md)
+- [Some caps on weights never rise again](bug-cap-stays-low.md)
 - [Table 1's quartiles were wrong](bug-table-one.md)
 - [The Python package destroyed earlier files](bug-python-overwrites.md)
 - [The advice of `status` could lose saved versions](bug-advice-to-trust-an-old-disk.md)
@@ -473,52 +491,56 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [The cap changed for sites that then failed, and showed another site's update](bug-cap-changed-in-vain.md)
 - [The example in R sent an infinite loss as text](bug-infinite-loss-in-r.md)
 - [The exports crashed on a shown site's hidden figure](bug-export-crashes.md)
+- [The only run left of a series from release 0.4.0 stayed approved when a shorter series replaced it](bug-last-old-run-stays-approved.md)
 - [The site's service stopped every trainer with several ranks](bug-service-stops-ranks.md)
 - [Three rules for a failed write, and none for quotas or inodes](bug-three-rules-for-a-failed-write.md)
+- [Three small faults of a restore](bug-small-faults-of-a-restore.md)
 - [Two agents of one hospital worked for one study, which then saved nothing](bug-two-agents-in-one-study.md)
 - [Two alerts fired for healthy studies, and the dashboard called a stalled one healthy](bug-monitors-mislead.md)
 - [Two clean restarts left farewells that waited for each other](bug-farewells-wait-for-each-other.md)
 - [Two runs of a series gave one hospital's named sums](bug-series-sums-subtract.md)
 - [Two studies that started at once passed the rule on one model](bug-two-starts-at-once.md)
 - [Two tensors that move alike showed which rows a hospital had blurred](bug-twins-show-the-blur.md)
+- [Under a keep rule, restoring an old backup could reset a site's local tensors](bug-old-backup-lacks-local-tensors.md)
 - [Under a rule for deleting, a backup lost versions that it listed](bug-backup-loses-held-versions.md)
 - [Under plain averaging, an ordinary vector was held at zero](bug-vector-held-at-zero.md)
 - [Whole bytes were called damaged, and a bad sector was never mended](bug-whole-bytes-called-damaged.md)
 - [With named sums, going back to version 0 dropped three sites for good](bug-kept-sites-after-restore.md)
 - [With noise, `dev` and `simulate` succeeded although every trainer always failed](bug-trial-of-noise-alone.md)
 - [With noise, a script was killed before its ten seconds were up](bug-no-time-to-exit.md)
+- [With several ranks and named sums, the scoring round never succeeded](bug-ranks-stall-the-scoring.md)
 - [Withdrawing and then stopping the agent left the round's secrets](bug-withdrawal-leaves-secrets.md)
 - [Work that could not succeed neither stopped nor showed](bug-work-fails-unseen.md)
 - [`--uploads-made` charged one run's count to every run of a series](bug-series-charged-for-every-run.md)
 - [`audit export --site` left out the waiver that names the site](bug-export-omits-a-sites-waiver.md)
 - [`dev` overwrote the last run's history and best model](bug-dev-loses-the-best.md)
+- [`doctor` passed a trainer that withdraws from every round](bug-doctor-misses-whole-numbers.md)
 - [`doctor` ran the trainer unconfined, and passed what the agent refuses](bug-doctor-misses.md)
+- [`model get --like` wrote a PEFT network as its base](bug-like-a-base-without-adapters.md)
 - [`ssh` failed as a confined launcher](bug-ssh-as-a-launcher.md)
+- [`ssh` inside a confined launcher's script refused the system's included configuration files](bug-ssh-inside-a-script.md)
 - [`status` did not say that a node still ran the old release](bug-status-hides-an-old-node.md)
+- [`study restore` accepts a way back that later needs a waiver of every site's protection](bug-restore-warns-too-late.md)
 - [`task.add` lost the batches of threads and child processes](bug-lost-batches.md)
 
 ## Bugs that are open
 
 [The README](../README.md#known-issues) sorts these by the harm that they do.
 
-- [A FLARE site that only scores never has a figure](bug-flare-scoring-site.md)
-- [A bit that flips in a node's memory can change a round's metrics](bug-unchecked-flips.md)
 - [A confined trainer keeps the network, its user's other rights and copies of the kit](bug-trainer-keeps-rights.md)
 - [A contested tensor names the honest site whose update differs](bug-contested-tensor.md)
-- [A copy of a state folder gives the round's update](bug-state-folder-shows-update.md)
+- [A copy of a state folder and its kit gives the round's update](bug-state-folder-shows-update.md)
 - [A crafted model makes a patient's record readable from the sum](bug-crafted-models.md)
-- [A fall of the cap on weights can show one site's update beside the last version](bug-cap-shows-a-site.md)
 - [A false median switches the signed clipping off](bug-false-median.md)
-- [A flood's last requests are not counted if their node stops](bug-refusals-lost-at-a-stop.md)
 - [A hostile site can choose the side of the versions that count it](bug-side-spoiled.md)
 - [A hostile trainer could reach some of what its confinement is to hide](bug-trainer-escapes.md)
 - [A hung trainer holds a round for more than ten time boxes if no other site can take its place](bug-more-than-ten-boxes.md)
 - [A large model's round is repeated where release 0.3.0 saved it](bug-needless-repeats.md)
+- [A late update that named no round was counted in the next one](bug-unnamed-late-update.md)
 - [A launcher that relays through pipes carries the unmasked update](bug-launchers-carry-updates.md)
 - [A lying coordinator can save a model that is not the mean](bug-false-mean.md)
-- [A migrated study keeps the faults of its first model](bug-old-first-models.md)
+- [A member could add about 40 MB of audit lines a day](bug-member-fills-the-log.md)
 - [A missing site holds a round for a day, or a study of named sums for good](bug-required-site-missing.md)
-- [A misspelled safeguard below `[settings]` is signed as a trainer's setting](bug-misspelled-safeguard.md)
 - [A named sum can show a single patient](bug-sums-show-patients.md)
 - [A needed site that loses its state in two spoiled rounds needs an operator](bug-state-lost-twice.md)
 - [A needed site that reboots before its upload costs everyone's round](bug-reboot-costs-the-round.md)
@@ -526,16 +548,16 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A node that is only somewhat slow does not step aside](bug-slow-node-stays.md)
 - [A node's memory grows with every version](bug-memory-grows.md)
 - [A party that has reached only a thief since a rotation of the key still trusts the thief](bug-thief-after-rotation.md)
-- [A punctual site can be left out of a round](bug-punctual-site-left-out.md)
+- [A punctual site can be left out of a round in which nodes keep failing](bug-punctual-site-left-out.md)
+- [A replica that is resumed with its memory skips the recovery gate](bug-resumed-with-memory.md)
 - [A replica that lies can destroy the log](bug-lying-replica.md)
-- [A restore forgets the revocations and convictions after its backup](bug-restore-forgets-revocations.md)
+- [A restore with a fresh kit forgets the revocations and convictions after its backup](bug-restore-forgets-revocations.md)
 - [A retry in which another site is the idle one shows the nodes two sites' updates](bug-idle-sites-swap.md)
 - [A round can be lost for want of holders while a quorum is online](bug-too-few-holders.md)
 - [A running variance whose mean is below zero is saved as zero](bug-variance-floor.md)
 - [A site that claims many records holds a round for ten boxes](bug-claimed-records-stretch.md)
 - [A site that is restored from a copy forgets what it has sent and spent](bug-restored-site-forgets.md)
 - [A site that is revoked after the opening is still counted](bug-revoked-after-the-opening.md)
-- [A site that missed the end of a stopped study refuses its last version](bug-stop-blocks-next-study.md)
 - [A site's absence can choose the best version](bug-best-of-other-sites.md)
 - [A small study waits for the root where going on would expose a site](bug-retry-waits-for-root.md)
 - [A spoiler can go unnamed, or return](bug-spoiler-unnamed.md)
@@ -545,21 +567,21 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A version whose mistakes are all at one or two sites cannot be the best](bug-best-is-hidden.md)
 - [A withdrawal can tell a lying coordinator whether a patient is at a named site](bug-telling-withdrawal.md)
 - [After `--trust-disk`, a silent replica that comes back can vouch for an old disk](bug-forced-start-leaves-a-proof.md)
-- [After going back, a forest's study can finish without all its trees](bug-forest-ends-short.md)
-- [After most machines are put back whole, `mend-logs` can join two histories](bug-restored-machines-reuse-ids.md)
 - [Among more than twelve very unequal sites, the search can miss a safe retry](bug-retry-search-misses.md)
 - [An agent that stops for lack of time shows a bound on its number of patients](bug-refusal-shows-patient-count.md)
 - [An aggregator can spoil one round of each study](bug-aggregator-spoils-a-round.md)
-- [An aggregator that lies can keep the sites that poll it out of every round](bug-aggregator-holds-its-sites.md)
+- [An aggregator that forges an invitation can stop the sites that poll it](bug-aggregator-holds-its-sites.md)
 - [An honest neighbour of two silent sites is benched](bug-honest-neighbour-benched.md)
 - [An honest site that reboots before an honest wrap is suspended](bug-reboot-before-a-wrap.md)
-- [Approving the series `covid` ends the approvals that release 0.4.0 stored for `covid-19` and `covid-20`](bug-old-studies-look-like-runs.md)
+- [An upgrade stops every node, and cannot be undone](bug-no-rolling-upgrade.md)
 - [At a coarse `precision`, a light site can send more than its share](bug-rounding-room.md)
 - [Benching does not find two poisoners](bug-two-poisoners.md)
 - [Colluders cost one round each](bug-colluders-cost-rounds.md)
 - [During validation, a replica's disk holds a sum that may never be saved](bug-unsaved-sum-on-disk.md)
 - [Equal shards that are not declared undercount a site](bug-equal-shards.md)
+- [Four ways in which milestones failed](bug-milestones-miss-cases.md)
 - [Holders that withhold their shares abort rounds unnamed](bug-unnamed-holders.md)
+- [If a repeated step remakes another study's model, every round is invited and refused](bug-step-remakes-a-taken-model.md)
 - [If all updates grow after a lost sum that clipped a site, the study waits for the root](bug-grown-updates-wait.md)
 - [In half precision, or where steps nearly cancel, a step is not within `precision`](bug-format-noise.md)
 - [Many tensors take agents and nodes past their bounds on memory](bug-many-tensors.md)
@@ -567,10 +589,10 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [One hostile site can have rounds repeated, or make uploads far longer](bug-repeats-on-purpose.md)
 - [One site's false figure can pick the best version, and end the training](bug-false-figure-picks-the-best.md)
 - [Poison of an ordinary size is counted](bug-ordinary-poison.md)
+- [Rare stalls of a majority that runs](bug-rare-stalls-of-replicas.md)
+- [Renewed kits guarded nothing until the next audit line](bug-renewed-kits-guard-nothing.md)
 - [Small counts can still follow from figures that are shown](bug-other-counts-show.md)
-- [Some caps on weights never rise again](bug-cap-stays-low.md)
 - [The monitoring port names the studies, and an export shows other studies' pace](bug-studies-show-to-outsiders.md)
-- [The only run left of a series from release 0.4.0 stays approved when a shorter series replaces it](bug-last-old-run-stays-approved.md)
 - [The retry of an aborted sum can show how a site's records have changed](bug-retry-shows-records.md)
 - [The time at which a site comes online is outside its epsilon](bug-outside-epsilon.md)
 - [The waiver that ends a wait for a missing site shows that site's update](bug-waiver-shows-update.md)
@@ -578,10 +600,10 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [Two attempts at a round show the nodes one site's size class](bug-size-classes.md)
 - [Two evaluations of nearly the same model can show one hospital's figures](bug-figures-of-one-model.md)
 - [Two studies from nearly the same model show a hospital's update](bug-nearly-equal-models.md)
-- [Under a keep rule, restoring an old backup can reset a site's local tensors](bug-old-backup-lacks-local-tensors.md)
 - [Updates with few values can still be read in some cases](bug-blur-leaves-traces.md)
 - [Versions and the log are lost if every copy of them is](bug-every-copy-lost.md)
 - [While the cap on weights may not fall, an idle site can have every round aborted](bug-idle-site.md)
+- [With a low quorum, sites refuse the last version of a study that was stopped in mid-round](bug-stop-blocks-next-study.md)
 - [With exact metrics, a hidden count can sometimes be worked out](bug-hidden-count-follows.md)
 - [With named sums, one site can have every round aborted](bug-one-site-disagrees.md)
 - [With noise, an agent passes its bound on memory](bug-noise-needs-memory.md)
@@ -589,5 +611,3 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [Without noise, a value that only one site moved shows in the sum, and so does an update that was rounded to a fine grid](bug-values-show-in-sum.md)
 - [Without noise, sums over different sets of sites can be subtracted](bug-sums-subtract.md)
 - [`audit verify` takes the weight of an absent site on trust](bug-cap-weights-unproven.md)
-- [`ssh` inside a confined launcher's script refuses the system's included configuration files](bug-ssh-inside-a-script.md)
-- [`study restore` accepts a way back that later needs a waiver of every site's protection](bug-restore-warns-too-late.md)
