@@ -14,6 +14,10 @@ pub struct Watch {
     invited_at: Ms,
     /// Whether a sum on the present model may have been opened. The retry rule can then leave sites out.
     is_a_retry: bool,
+    /// Whether the last amendment has set `inclusion` to 0, so that a round closes as soon as it has its quorum.
+    is_amended_to_hurry: bool,
+    /// The same as of this round's invitation.
+    hurries: bool,
     lines_seen: usize,
 }
 
@@ -24,7 +28,13 @@ impl Watch {
     pub fn look(&mut self, env: &Env) -> Finding {
         for line in env.history.new_lines(&mut self.lines_seen) {
             match &line.event {
-                Event::Invited { sites, .. } => (self.invited, self.invited_at) = (sites.clone(), env.now),
+                Event::Amended { settings, .. } => {
+                    self.is_amended_to_hurry = settings.inclusion_hundredths == 0
+                }
+                Event::Invited { sites, .. } => {
+                    (self.invited, self.invited_at) = (sites.clone(), env.now);
+                    self.hurries = self.is_amended_to_hurry;
+                }
                 Event::Opened { .. } => self.is_a_retry = true,
                 Event::Saved { .. } => self.is_a_retry = false,
                 Event::Sealed { round, sites } => self.judge_seal(env, *round, sites)?,
@@ -38,6 +48,7 @@ impl Watch {
         let age = env.now - self.invited_at + LOOK_INTERVAL;
         let links_are_sound = env.plan.storm.to_sites == Weather::default();
         if env.plan.inclusion_hundredths == 0
+            || self.hurries
             || age >= env.plan.time_box
             || self.is_a_retry
             || !links_are_sound
