@@ -8,7 +8,7 @@
 
 **The cause.** Every figure was compared with every other, whichever sites it came from. The sites' own figures are hidden, so a missing one cannot be filled in.
 
-**The fix.** A figure is passed over if its sites are only a part of those of the last figure that was compared. It then counts neither for the best version nor for the patience. A first form did so three times in a row, and then compared the figures as they were.
+**The fix.** A figure is passed over if its sites are only a part of those of the last figure that was compared. It then counts neither for the best version nor for the patience. A first form did so three times in a row, and then compared the figures as they were. An independent test (ZB14) broke it with a site that missed only the first round, and with four that each missed one.
 
 [The rule](../crates/core/protocol/src/charter/panel.rs) now waits for up to twelve figures if the missing sites take turns. When a site joins, or has been missing for longer than three, it links the two series as a price index does when its basket changes: the jump counts as no gain, and is taken out of all later figures.
 That is off by the true gain of those few rounds, which is small near the best version. Figures of the best version's own sites are always compared directly.

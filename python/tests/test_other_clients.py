@@ -298,3 +298,24 @@ def test_a_list_among_the_settings_does_not_stop_a_flower_client(frameworks_pyth
     with Agent.running(script, frameworks_python) as agent:
         agent.give(model, {"weights": setting, "step": 1})
         assert agent.update().tolist() == [1] * 5
+
+
+@pytest.mark.parametrize("client", ["lambda: Client()", "client_fn"])
+@pytest.mark.parametrize("evaluates", [True, False])
+def test_a_metric_of_training_does_not_stand_in_for_an_evaluation(
+    frameworks_python, model, client, evaluates
+):
+    script = f"""
+        import flwr.client, flwr.common, wardround.flower
+        class Client(flwr.client.NumPyClient):
+            def {"evaluate" if evaluates else "unused"}(self, parameters, config):
+                return 0.0, 0, dict()
+            def fit(self, parameters, config):
+                return parameters, 100, dict(accuracy=0.95)
+        def client_fn(context: flwr.common.Context):
+            return Client().to_client()
+        wardround.flower.run({client}, samples=100)
+    """
+    with Agent.running(script, frameworks_python) as agent:
+        agent.give(model, metrics={"accuracy": "mean"})
+        assert agent.receive()["kind"] == ("update" if evaluates else "metric")

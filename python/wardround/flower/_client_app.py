@@ -17,7 +17,7 @@ from flwr.app import DEFAULT_TTL, Array, ArrayRecord, ConfigRecord, Context, Mes
 from flwr.clientapp import ClientApp
 
 from .._task import Task
-from ._common import Config, Options, UnsupportedError, config, report, warn_once
+from ._common import Config, Options, UnsupportedError, config, report, report_training, warn_once
 
 # These mods wait for messages that only a Flower server sends.
 _UNSUPPORTED_MODS = {
@@ -49,11 +49,17 @@ class ClientAppAdapter:
     def play_round(self, task: Task) -> None:
         run_config = _flatten(self._options.run_config) | _flatten(task.settings)
         context = Context(0, 0, dict(self._options.node_config), RecordDict(), run_config)
+        lacks_records = False
         if self._evaluates:
             reply = self._ask("evaluate", task, context)
             _report_loss(task, reply)
-            _report_metrics(task, reply)
-        self._submit(task, self._ask("train", task, context))
+            report(task, *_all_metrics(reply))
+            # A status other than 0 says that the client does not implement `evaluate`.
+            status = reply.config_records.get("evaluateres.status", {}).get("code", 0)
+            lacks_records = status == 0 and _examples(_metrics(reply)) == 0
+        reply = self._ask("train", task, context)
+        report_training(task, *_all_metrics(reply), lacks_records=lacks_records)
+        self._submit(task, reply)
         if len(context.state) > 0:
             warn_once("context.state is emptied after each round, so that no round can affect the next")
 
@@ -99,7 +105,6 @@ class ClientAppAdapter:
             )
         [record] = reply.array_records.values()
         weights = {name: array.numpy() for name, array in record.items()}
-        _report_metrics(task, reply)
         self._options.check_count(_examples(_metrics(reply)))
         # Flower numbers the arrays of a record that was made from a list.
         if list(weights) == [str(index) for index in range(len(weights))]:
@@ -131,11 +136,11 @@ def _report_loss(task: Task, reply: RecordDict) -> None:
         task.evaluate(loss=metrics[losses[0]], records=records)
 
 
-def _report_metrics(task: Task, reply: RecordDict) -> None:
+def _all_metrics(reply: RecordDict) -> tuple[Config, int | None]:
     """Flower packs the metrics of a `client_fn`'s client as a config, since they may be text."""
     packed = (reply.config_records.get(f"{result}.metrics", {}) for result in ("fitres", "evaluateres"))
     metrics = _metrics(reply) | {name: value for record in packed for name, value in record.items()}
-    report(task, metrics, _examples(metrics))
+    return metrics, _examples(metrics)
 
 
 def _metrics(reply: RecordDict) -> Config:

@@ -73,6 +73,14 @@ def report(task: Task, metrics: Config, records: int | None) -> None:
         )
 
 
+def report_training(task: Task, metrics: Config, records: int | None, *, lacks_records: bool) -> None:
+    """A site that `lacks_records` to evaluate cannot tell which names the others take from evaluation."""
+    if not lacks_records:
+        report(task, metrics, records)
+    elif metrics:
+        warn_once("this site evaluated no records, so the metrics of its training are not sent either")
+
+
 def is_a(value: object, flower_class: str) -> bool:
     """Like `isinstance`, without importing Flower."""
     kinds = type(value).__mro__

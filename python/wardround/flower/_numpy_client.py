@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from typing import Any, Protocol
 
 from .._task import Task
-from ._common import Config, Options, Parameters, UnsupportedError, config, is_a, report
+from ._common import Config, Options, Parameters, UnsupportedError, config, is_a, report, report_training
 
 
 class NumPyClient(Protocol):
@@ -27,7 +27,7 @@ class NumPyClientAdapter:
 
     def play_round(self, task: Task) -> None:
         order = self.options.order(task)
-        client = self._build()
+        client, lacks_records = self._build(), False
         if self.options.evaluate:
             loss, records, metrics = client.evaluate(
                 [task.weights[name].copy() for name in order], config(task)
@@ -36,8 +36,9 @@ class NumPyClientAdapter:
             if records > 0:
                 task.evaluate(loss=loss, records=records)
             report(task, metrics, records)
+            lacks_records = not records and not getattr(client.evaluate, "__module__", "").startswith("flwr.")
         parameters, counted, metrics = client.fit([task.weights[name] for name in order], config(task))
-        report(task, metrics, counted)
+        report_training(task, metrics, counted, lacks_records=lacks_records)
         self.options.check_count(counted)
         self.options.submit_list(task, parameters)
 
