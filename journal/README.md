@@ -363,6 +363,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 
 - [A FLARE site that only scores never had a figure](bug-flare-scoring-site.md)
 - [A Flower client with batch normalization withdrew from every round](bug-numbered-counter.md)
+- [A Flower site pooled its training accuracy with the others' validation accuracy](bug-flower-training-metric.md)
 - [A `[sums]` table let two studies start from one model](bug-sums-hide-the-same-model.md)
 - [A backup could be replaced by a worse one](bug-backup-gets-worse.md)
 - [A bit that flips in a node's memory could change a round's metrics](bug-unchecked-flips.md)
@@ -376,6 +377,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A folder that was migrated from stale reports could become the cluster](bug-lone-migrated-folder.md)
 - [A forest over flags stalled with `changing_sites`](bug-forest-with-flags.md)
 - [A forest that a second study continued was wrong](bug-continued-forest.md)
+- [A late update that named no round was counted in the next one](bug-unnamed-late-update.md)
 - [A list in `[settings]` crashed every Flower `client_fn`](bug-flower-list-settings.md)
 - [A metric named `provenance` hid the figures' provenance](bug-metric-named-provenance.md)
 - [A migrated study kept the faults of its first model](bug-old-first-models.md)
@@ -473,6 +475,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [Pooling shards rounded a mean, and one hospital's count showed](bug-shards-rounded-means.md)
 - [Ranks that disagreed were counted](bug-ranks-differ.md)
 - [Refusals were logged under a study that they did not concern](bug-refusals-in-the-wrong-study.md)
+- [Renewed kits guarded nothing until the next audit line](bug-renewed-kits-guard-nothing.md)
 - [Rounding spoiled regressions with many columns or odd units](bug-regression-rounding.md)
 - [Running agents ignored a restored cluster's changes of nodes](bug-agents-lose-restored-cluster.md)
 - [SCAFFOLD asked for a step of zeros for good](bug-scaffold-repeats-zeros.md)
@@ -536,7 +539,6 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A hostile trainer could reach some of what its confinement is to hide](bug-trainer-escapes.md)
 - [A hung trainer holds a round for more than ten time boxes if no other site can take its place](bug-more-than-ten-boxes.md)
 - [A large model's round is repeated where release 0.3.0 saved it](bug-needless-repeats.md)
-- [A late update that named no round was counted in the next one](bug-unnamed-late-update.md)
 - [A launcher that relays through pipes carries the unmasked update](bug-launchers-carry-updates.md)
 - [A lying coordinator can save a model that is not the mean](bug-false-mean.md)
 - [A member could add about 40 MB of audit lines a day](bug-member-fills-the-log.md)
@@ -590,7 +592,6 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [One site's false figure can pick the best version, and end the training](bug-false-figure-picks-the-best.md)
 - [Poison of an ordinary size is counted](bug-ordinary-poison.md)
 - [Rare stalls of a majority that runs](bug-rare-stalls-of-replicas.md)
-- [Renewed kits guarded nothing until the next audit line](bug-renewed-kits-guard-nothing.md)
 - [Small counts can still follow from figures that are shown](bug-other-counts-show.md)
 - [The monitoring port names the studies, and an export shows other studies' pace](bug-studies-show-to-outsiders.md)
 - [The retry of an aborted sum can show how a site's records have changed](bug-retry-shows-records.md)

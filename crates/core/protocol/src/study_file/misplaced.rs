@@ -30,7 +30,10 @@ const SAFEGUARDS: [&str; 13] = [
     "least_weight_cap",
 ];
 /// Words that trainers use, which happen to be one letter away from a safeguard.
-const OTHER_WORDS: [&str; 6] = ["headers", "leaders", "sizes", "sides", "suites", "locale"];
+const OTHER_WORDS: [&str; 8] =
+    ["clipnorm", "focal", "headers", "leaders", "sizes", "sides", "suites", "locale"];
+/// Directly in `[settings]` these are likely slips. In a table inside it, they are more often about the trainer's data.
+const SINGULARS: [&str; 2] = ["reader", "site"];
 const REQUIRED_KEYS: &str =
     "name = 'a'\nrounds = 1\ninvite = 1\nquorum = 1\nexpected_training_s = 1\nmax_abs_update = 1";
 
@@ -38,7 +41,8 @@ impl StudyFile {
     pub(super) fn check_no_key_is_misplaced(&self) -> Result<(), StudyFileError> {
         let own = self.settings.iter().filter(|(key, _)| !HARMLESS.contains(&key.as_str()));
         let inner = self.settings.values().flat_map(entries_in).filter(|(key, _)| {
-            safeguard_like(key).is_some_and(|safeguard| OPEN_BY_DEFAULT.contains(&safeguard))
+            !SINGULARS.contains(&key.as_str())
+                && safeguard_like(key).is_some_and(|safeguard| OPEN_BY_DEFAULT.contains(&safeguard))
         });
         for (key, value) in own.chain(inner) {
             if self.is_meant_for_the_study(key, value) {
