@@ -13,7 +13,7 @@ The dashboard and the simulator follow the unsigned log all the time, so that re
 **The cost.** `audit export` fails without a majority, and the dashboard's log stands still meanwhile. An operator can [read the log on a node's disk](../docs/runbook.md#take-a-model-from-a-lone-survivor).
 
 **What we considered.** A node that is cut off cannot tell a revoked operator from any other. So the same rule would blind `status` and the dashboard in every outage, and the runbook's steps for an outage begin with those.
-It would also end the stale reads that readers are promised. We have not made that trade. Until the node is back, stop it or block the revoked member at its firewall.
+It would also end the stale reads that readers are promised. We built it, by having `Call::member` turn everyone away while the node is out of touch, and killed two nodes of three. `status`, `model list` and `roster list` then gave an honest operator nothing but an error. So we took it back. Until the node is back, stop it or block the revoked member at its firewall.
 
 **The planned fix.** Without a majority, tell only what an outage's diagnosis needs, which is the state of the nodes. Every client that waits on `status` must first learn to tell that answer from "no study".
 

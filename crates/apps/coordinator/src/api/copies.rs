@@ -59,8 +59,7 @@ pub async fn prepare(
     };
     let storing_nodes = heartbeats.during(keep_model(call, gossip, files, label, content)).await?;
     if is_archived {
-        call.propose(Command::Recall { study, version: number, storing_nodes, until_round: u64::MAX })
-            .await?;
+        call.propose(Command::Recall { study, version: number, storing_nodes, until: next }).await?;
     }
     Ok(())
 }

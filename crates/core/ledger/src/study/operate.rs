@@ -7,7 +7,6 @@ use wardround_protocol::{AbortReason, Event, Restoration, RetryWaiver, Settings,
 
 use super::Study;
 use crate::audit::Audit;
-use crate::nodes::Nodes;
 use crate::shared::Shared;
 use crate::{BootId, Outcome, Rejection};
 
@@ -84,10 +83,11 @@ impl Study {
         &mut self,
         version: u64,
         storing_nodes: &[BootId],
-        until_round: u64,
-        nodes: &Nodes,
+        until: u64,
+        shared: &Shared,
     ) -> Outcome {
-        if nodes.on_majority(storing_nodes).is_none() || self.rounds.last() >= until_round {
+        let reached = if shared.audit.format.is_8() { self.rounds.last() } else { self.newest().number };
+        if shared.nodes.on_majority(storing_nodes).is_none() || reached >= until {
             return Outcome::NotKept;
         }
         self.versions.recall(version);

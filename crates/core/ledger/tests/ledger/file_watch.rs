@@ -74,14 +74,7 @@ fn act_at_random(rig: &mut Rig, now: Time, backups: &mut Vec<u64>, rng: &mut Std
         0 => {
             _ = rig.apply(Command::Archive { by: operator(), study, before: version, location: "/a".into() })
         }
-        1 => {
-            _ = rig.apply(Command::Recall {
-                study,
-                version,
-                storing_nodes: boot_ids(&[0, 1]),
-                until_round: 999,
-            })
-        }
+        1 => _ = rig.apply(Command::Recall { study, version, storing_nodes: boot_ids(&[0, 1]), until: 999 }),
         2 => _ = rig.steer(Steering::KeepOnNodes { version }),
         3 => backups.push(begin_backup(rig)),
         7 if !backups.is_empty() => _ = rig.operate(Operation::EndBackup(backups.remove(0))),

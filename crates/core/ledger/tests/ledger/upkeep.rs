@@ -156,11 +156,11 @@ fn an_archived_version_is_restored_only_once_a_majority_has_it_again() {
     assert_eq!(rig.ledger.study().unwrap().versions().files().count(), 1);
 
     let restore = Steering::Restore(rig.restoration(0));
-    let recall = |storing_nodes, until_round| Command::Recall {
+    let recall = |storing_nodes, until| Command::Recall {
         study,
         version: 0,
         storing_nodes: boot_ids(storing_nodes),
-        until_round,
+        until,
     };
     assert_eq!(rig.apply(recall(&[0], 9)), Outcome::NotKept);
     assert_eq!(rig.apply(recall(&[0, 1], 1)), Outcome::NotKept);
@@ -216,4 +216,17 @@ pub fn replacement() -> NodeChange {
 
 pub fn advance(rig: &mut Rig) -> Outcome {
     rig.apply(Command::AdvanceChange { revision: rig.ledger.cluster_config().revision })
+}
+
+#[test]
+fn a_recall_comes_too_late_once_the_next_version_is_saved() {
+    let mut rig = Rig::at(Stage::Keys);
+    rig.play_until(Stage::Ended);
+    let study = rig.study();
+    rig.apply(Command::Archive { by: operator(), study, before: 1, location: "/a".into() });
+    let recall = || Command::Recall { study, version: 0, storing_nodes: boot_ids(&[0, 1]), until: 2 };
+    rig.play_until(Stage::Keys);
+    assert_eq!(rig.apply(recall()), Outcome::Done);
+    rig.play_until(Stage::Ended);
+    assert_eq!(rig.apply(recall()), Outcome::NotKept, "the replicas may have removed the file");
 }

@@ -184,7 +184,7 @@ impl History {
                 study,
                 version: version.number,
                 storing_nodes,
-                until_round: u64::MAX,
+                until: u64::MAX,
             });
         }
         self.rig.steer(Steering::Restore(self.rig.restoration(version.number)));
