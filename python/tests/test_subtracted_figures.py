@@ -71,6 +71,38 @@ for task in wardround.connect(samples=100 + later * {samples}):
     assert [line["metrics"]["loss"] is not None for line in scripted.audit("saved")] == [True, is_shown]
 
 
+@pytest.mark.parametrize("trains", [True, False], ids=["continued", "a repeated census"])
+def test_a_second_study_of_the_same_sums_starts_only_if_it_must_count_the_same_sites(scripted, trains):
+    scripted.open(f"{SMALL_STEPS * trains}\ntask.add(cases=10 + site)", samples=[100] * 5)
+    terms = {
+        "rounds": 1,
+        "invite": 5,
+        "quorum": 5,
+        "expected_training_s": 600,
+        "sums": {"cases": {"limit": 99}},
+    }
+    if trains:
+        assert scripted.sign()
+        terms |= {"model": "first.safetensors", "max_abs_update": 1, "max_samples": 100}
+    else:
+        terms |= {"train": False}
+
+    def start(name: str, **changes):
+        study.write(scripted.folder, terms | {"name": name} | changes)
+        scripted.run("study sign study.toml --root root --out charter.json")
+        return scripted.attempt("study start study.toml --charter charter.json --kit operator --timeout 300s")
+
+    assert start("first").returncode == 0
+    scripted.start_agents(*scripted.sites)
+    wait_for(lambda: all(map(scripted.has_exited, scripted.sites)), "the first study to end")
+    if trains:
+        scripted.model(1)
+        terms["model"] = "got.safetensors"
+    assert "the same named sums" in start("lower", quorum=4).stderr
+    assert "the same named sums" in start("fewer", invite=4, quorum=4, sites=scripted.sites[:4]).stderr
+    assert start("same", sites=scripted.sites).returncode == 0
+
+
 def loss_of_a_site_that_the_next_study_lacks(scripted, change=None) -> tuple[float | None, float]:
     """What a reader finds for that site's loss on a scored version, and the truth."""
     scripted.open(EVALUATES, samples=[100] * 5)

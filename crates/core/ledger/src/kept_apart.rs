@@ -7,9 +7,10 @@
 //! values, and so does every site.
 
 use wardround_identity::Digest;
-use wardround_protocol::{Charter, Operation};
+use wardround_protocol::{Charter, Operation, Risk};
+use wardround_secagg::retry::SiteSet;
 
-use crate::{Command, Rejection, Studies, Study};
+use crate::{Command, Rejection, Roster, Studies, Study};
 
 impl Studies {
     /// The other studies with which the study of this charter may share no model. It need not have been started.
@@ -47,4 +48,37 @@ impl Studies {
             None => Ok(()),
         }
     }
+
+    /// A study keeps to the sites of its own first totals. If it continues or repeats another study, those must also keep to
+    /// the other's.
+    pub(crate) fn check_sums_stay_apart(&self, new: &Charter, roster: &Roster) -> Result<(), Rejection> {
+        if !new.keeps_its_sites() || new.accepts(Risk::SameModel) {
+            return Ok(());
+        }
+        let digest = new.digest();
+        let is_ours =
+            |model| model == new.first_model || self.comparisons.began_with_values_of(digest, model);
+        let is_too_near = |other: &&Study| {
+            other.charter.body.sums.0.keys().any(|name| new.sums.0.contains_key(name))
+                && other.sites_of_totals_at(is_ours).any(|sites| may_nearly_repeat(new, sites, roster))
+        };
+        self.iter().find(is_too_near).map_or(Ok(()), |other| Err(Rejection::SameSums(other.name().clone())))
+    }
+}
+
+/// Whether this charter allows a set of the enrolled sites that differs from the `earlier` one in one or two.
+fn may_nearly_repeat(charter: &Charter, earlier: &SiteSet, roster: &Roster) -> bool {
+    let (mut shared, mut lacking, mut further) = (0_u32, 0_u32, 0_u32);
+    for (name, site) in roster.sites() {
+        match (charter.members.has_site(name), earlier.contains(site.number)) {
+            (true, true) => shared += 1,
+            (false, true) => lacking += 1,
+            (true, false) => further += 1,
+            (false, false) => {}
+        }
+    }
+    let is_near = |dropped: u32, added: u32| {
+        (1..3).contains(&(lacking + dropped + added)) && shared - dropped + added >= charter.least_quorum
+    };
+    (0..=shared.min(2)).any(|dropped| (0..=further.min(2)).any(|added| is_near(dropped, added)))
 }

@@ -153,4 +153,10 @@ pub enum Rejection {
     InArchive(u64),
     #[error("spot checks are no longer needed, since every upload is now proven before it is counted")]
     NoSpotChecks,
+    #[error(
+        "the study {0} has added up the same named sums on this model, and this one could count one or two other \
+         hospitals, whose own numbers would then be the difference. Sign a study that names that one's hospitals in `sites` \
+         and has their number as its `quorum`, or one with accepted_risks = [\"same_model\"]"
+    )]
+    SameSums(Name),
 }

@@ -63,6 +63,12 @@ async fn same_values(call: &Call, files: &Files, charter: &Charter, ours: &Model
     );
     let mut found = Vec::new();
     for (other, newest) in studies {
+        // A first model has no totals, so no hash can show that it has the weights of a version with named sums.
+        let has_sums =
+            call.log.ledger().studies().named(&other).is_some_and(|it| !it.charter.body.sums.is_empty());
+        if has_sums && charter.trains() && is_among(files, vec![newest], ours).await.unwrap_or(false) {
+            found.push(newest);
+        }
         let (Ok(mut theirs), mut ours) = (files.model_file(newest).await, ours.clone()) else { continue };
         let Ok(Some(hash)) = blocking(move || hash_with_values(&mut theirs, &mut ours)).await else {
             continue;
