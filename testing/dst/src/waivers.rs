@@ -4,7 +4,7 @@
 //! help, and fails the check of progress.
 
 use wardround_identity::Name;
-use wardround_protocol::{Operation, RetryWait};
+use wardround_protocol::{ChangedTerms, Event, Operation, RetryWait};
 
 use crate::check::{has_a_safe_set, names_few_enough};
 use crate::env::{Env, Ms, Phase};
@@ -20,13 +20,17 @@ impl Env {
             return None;
         }
         let (ledger, study, now) = (&self.log.ledger, self.log.study()?, self.true_time());
-        let RetryWait::Sites { exposed, version, repeats_a_saved_step, .. } =
+        let RetryWait::Sites { exposed, version, repeats_a_saved_step, changed_terms, .. } =
             study.retry_wait(ledger.roster(), now, |_| true)?
         else {
             return None;
         };
         // Even the same sites need a waiver to repeat a saved step, which the search for a safe set does not know.
-        if repeats_a_saved_step && !study.versions().returns().is_empty() {
+        // Once they have that, a clipped update still calls for one that names them all.
+        let has_clipped =
+            self.history.events().any(|it| matches!(it, Event::Saved { clipped_sites: 1.., .. }));
+        let may_clip_otherwise = changed_terms == Some(ChangedTerms::Training) && has_clipped;
+        if (repeats_a_saved_step || may_clip_otherwise) && !study.versions().returns().is_empty() {
             return Some(self.cast.waive(version, exposed));
         }
         let usable: Vec<Name> = (ledger.standings(Some(study), now).into_iter())
