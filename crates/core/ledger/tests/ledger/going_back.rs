@@ -10,7 +10,7 @@ use wardround_protocol::{BestRule, Mode, Operation, RetryWait, Settings, Steerin
 use crate::choosing::loss;
 use crate::deletion::retain;
 use crate::gate::long_study;
-use crate::retries::{restore, wait};
+use crate::retries::{restore, seals, wait};
 use crate::rig::*;
 
 #[test]
@@ -28,6 +28,24 @@ fn a_study_of_sums_that_repeats_the_step_at_which_a_site_left_needs_a_waiver_for
         restore(&mut rig, 1);
         rig.steer(Steering::AllowRetry(rig.waiver(&[])));
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: kept-sites-of-another-sum")]
+fn a_study_of_sums_that_undoes_its_way_back_keeps_the_sites_of_the_version_that_it_returns_to() {
+    let mut rig = long_study(5, 4, |charter| {
+        charter.sums = serde_json::from_str(r#"{"patients": {"limit": 1000.0, "shape": []}}"#).unwrap();
+    });
+    save(&mut rig, 0..4, None);
+    restore(&mut rig, 0);
+    rig.steer(Steering::AllowRetry(rig.waiver(&[0, 1, 2, 3, 4])));
+    save(&mut rig, 0..5, None);
+    restore(&mut rig, 1);
+    rig.order(Decision::Invite((0..5).map(name).collect()));
+    rig.send_keys(0..5).order(Decision::FormCommittee);
+    rig.send_deals(0..5).order(Decision::FormCohort);
+    let is_kept = !seals(&mut rig, 0..5);
+    assert!(is_kept, "known issue: kept-sites-of-another-sum: site 4 joins a step that no waiver covers");
 }
 
 #[test]
