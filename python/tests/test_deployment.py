@@ -17,6 +17,7 @@ import wardround
 from agent import ROOT
 from alliance import SITES, SMALLEST_STUDY, command, free_port
 from cluster import TIMEOUT_S, wait_for
+from known_issue import known_issue, promise
 from middleboxes import tool
 from mishaps import TRAINER, Mishaps
 
@@ -152,6 +153,39 @@ def test_so_it_does_if_it_comes_up_first_after_a_reboot(mishaps, owners_study):
     (mishaps.folder / state).rename(mishaps.folder / "second.state/test-1")
     mishaps.start("moved", command(agent), SITE="a")
     wait_for(lambda: mishaps.given("moved"), "a round with the folder that was moved")
+
+
+def run_of_the_second_agent_after_a_reboot(mishaps: Mishaps, idle_run: int | None, are_moved: bool) -> int:
+    """Two runs go side by side. Hospital a stops both its agents, and starts only that of run 2."""
+    sign_series(mishaps, 2, rounds=10_000)
+    agent = f"site --kit {{}} --state {{}} --study test -- {sys.executable} train.py"
+    (mishaps.folder / "old").mkdir()
+    for run in (1, 2):
+        start_run(mishaps, run)
+        mishaps.operate(f"study pause --study test-{run} --at-version {int(run != idle_run)}")
+        for site in SITES:
+            name = f"{site}{run}"
+            mishaps.run(f"approve charter.json --kit {site}")
+            mishaps.start(name, command(agent.format(site, f"old/{name}")), SITE=site)
+            wait_for(lambda name=name: "the trainer is ready" in mishaps.log(name), "the agent")
+        wait_for(lambda run=run: run == idle_run or mishaps.given(f"a{run}"), "the first round")
+    mishaps.end("a1", "a2")
+    for name in ("a1", "a2") * are_moved:
+        (mishaps.folder / "old" / name).rename(mishaps.folder / name)
+    mishaps.start("again", command(agent.format("a", "a2" if are_moved else "old/a2")), SITE="a")
+    wait_for(lambda: "the trainer is ready" in mishaps.log("again"), "the restarted agent")
+    return 1 if "study=test-1" in mishaps.log("again") else 2
+
+
+@pytest.mark.parametrize(("idle_run", "are_moved"), [(1, False), (2, False), (None, True)])
+def test_the_second_of_two_agents_for_a_series_returns_to_its_own_run(mishaps, idle_run, are_moved):
+    assert run_of_the_second_agent_after_a_reboot(mishaps, idle_run, are_moved) == 2
+
+
+@known_issue("series-agents-swap-runs")
+def test_so_it_does_if_it_has_joined_no_round_and_the_folders_were_moved(mishaps):
+    run = run_of_the_second_agent_after_a_reboot(mishaps, idle_run=2, are_moved=True)
+    promise(run == 2, "it has taken the run whose state is in the other agent's folder")
 
 
 def test_a_rebooted_agent_returns_to_the_run_under_way_and_an_extended_run_comes_after_it(mishaps):

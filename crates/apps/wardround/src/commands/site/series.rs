@@ -13,10 +13,11 @@ use tracing::{debug, info, warn};
 use wardround_client::Client;
 use wardround_identity::{Approvals, Kit, Name};
 use wardround_protocol::Status;
-use wardround_site::Stopped;
+use wardround_site::{Stopped, has_worked_for, is_state_folder};
 
 use super::ended_runs::EndedRuns;
-use crate::state_folders::HasAnAgent;
+use crate::assignment::folder_of_run;
+use crate::state_folders::{self, HasAnAgent};
 
 /// How often an agent asks whether a run has been started.
 const ASK_EVERY: Duration = Duration::from_secs(5);
@@ -31,7 +32,7 @@ pub async fn work_through(
     work_for: impl AsyncFn(&Name) -> Result<()>,
 ) -> Result<()> {
     let ended = EndedRuns::in_folder(state);
-    let mut runs = Runs { kit, series, ended, left: Vec::new(), client: client(kit)? };
+    let mut runs = Runs { kit, state, series, ended, left: Vec::new(), client: client(kit)? };
     let mut next = runs.next().await?;
     while let Some(Next { run, turn }) = next {
         // Until a run is started, the agent waits as it would for any study. That keeps its certificate fresh.
@@ -67,6 +68,7 @@ pub async fn work_through(
 
 struct Runs<'a> {
     kit: &'a Path,
+    state: &'a Path,
     series: &'a Name,
     ended: EndedRuns,
     /// The runs that the agent may not work for.
@@ -93,12 +95,35 @@ impl Runs<'_> {
                 _ => remaining.push(run),
             }
         }
+        let is_finished = |run: &Name| studies.iter().any(|it| it.study.as_ref() == Some(run) && it.finished);
+        // No other agent can go on with a run that this one has begun, so this one must not take theirs meanwhile.
+        let extended = ended.iter().filter(|_| !studies.is_empty());
+        if remaining.iter().chain(extended).any(|run| !is_finished(run) && self.has_begun(run)) {
+            remaining.retain(|run| self.has_begun(run) || !self.seems_another_agents(run));
+        }
         let is_among =
             |status: &Status, runs: &[Name]| status.study.as_ref().is_some_and(|it| runs.contains(it));
         let due = studies.iter().find(|it| is_among(it, &remaining) || is_among(it, &ended) && !it.finished);
         let started =
             due.and_then(|status| Some(Next { run: status.study.clone()?, turn: Some(status.turn) }));
         Ok(started.or_else(|| remaining.into_iter().next().map(|run| Next { run, turn: None })))
+    }
+
+    fn has_begun(&self, run: &Name) -> bool {
+        let approval = Approvals::in_kit(self.kit).get(run).ok().flatten();
+        approval.is_some_and(|it| has_worked_for(&folder_of_run(self.state, run), it.charter))
+    }
+
+    /// Whether the kit has ever listed another folder for this run. A read-only kit lists none, so there it is enough that
+    /// this agent has never taken the run.
+    fn seems_another_agents(&self, run: &Name) -> bool {
+        let (own, listed) =
+            (folder_of_run(self.state, run), state_folders::in_kit(self.kit).unwrap_or_default());
+        if listed.is_empty() {
+            return !is_state_folder(&own);
+        }
+        let own = own.canonicalize().ok();
+        listed.iter().any(|it| it.study == *run && Some(&it.folder) != own.as_ref())
     }
 
     /// The studies in the order of their starts, or none if the cluster does not answer.
