@@ -1,6 +1,6 @@
 # Tied weights that start as a constant, and have no note, can drift apart, or use up the clip
 
-**This bug is open** for tensors that start as a constant, if the trainer submits separate copies of them or is in another language. It is fixed for copies, transposes and slices of other tensors.
+**This bug is open** for tensors that start as a constant. It is fixed for copies, transposes and slices of other tensors.
 
 **How it shows.** It is what remains of [the ties without a note](bug-ties-without-a-note.md). The first model has two tensors that the trainer ties. Each gets rounding or noise of its own, and the next update undoes their difference.
 With noise and the hospital as the unit, that part was 21 long in the test, beside a clip of 1 and a real update of 0.03 (K72). Without noise, a high server learning rate magnifies the difference, and only the Python package notices (K21).
@@ -10,13 +10,10 @@ Signing also [searches all tensors](../crates/core/model/src/overlaps.rs) for th
 
 We had rejected a refusal of equal tensors, because PyTorch's `TransformerEncoder` starts all its layers as equal copies. A question costs such a study one line, as that about running variances does.
 
-With noise, the Python package now also mends a tie that signing could not see. If names share their memory in all the weights that a process submits, each gets the step of the one tensor that was trained. The clip then holds no noise.
-The names' values still differ by their noise in the file, and the tensor counts in the clip once for each name.
-
 **What else was tried.**
 
 - Trainers refused such ties, as they do without noise. A site may not withdraw from a study with noise, so it [saved only noise](bug-refused-tie-sends-noise.md), which was worse.
-- The package could do the same for any two tensors with equal values. But a script that copies one tensor into another on purpose, as for a target network, hands in the very same numbers, and needs the other result.
+- We had the package give all names that share their memory the smallest of their steps. On real nodes that kept the noise out of the clip. But an independent test (QG1) assigned one tensor to another on purpose, as for a target network, and 99% of the assignment was silently lost. Both scripts hand in the same arrays, and a restarted trainer cannot see whether they began equal. So we undid it.
 
 **What is left.** Tensors that start as a constant, such as two biases of zero, look the same whether they are tied or not. Nearly every model has some, so a question about them would be asked always, and answered unread. A slice or a transpose is also missed if its first row or column has under eight values, or hardly varies.
 Have `wardround.save_model` write the first model from the tied network's own `state_dict`, which notes its plain ties.

@@ -198,6 +198,24 @@ def test_scaffold_refuses_shards_before_it_spoils_a_version(model):
         assert "sharded=False" in agent.receive()["message"]
 
 
+def test_a_child_of_rank_0_may_submit_sums_before_the_other_ranks_have_come(model):
+    script = """
+        if rank:
+            barrier(60)
+        for task in wardround.connect(samples=1):
+            if rank == 0:
+                task.add(total=7)
+                with multiprocessing.Pool(1) as pool:
+                    pool.apply(task.submit, [moved(task)])
+                barrier()
+    """
+    with ranks(script) as agent:
+        agent.give(model, sums={"total": {"shape": [], "limit": 9}})
+        assert json.loads(agent.stream.readline())["kind"] == "sum"
+        assert np.frombuffer(agent.stream.read(8)).tolist() == [7]
+        agent.update()
+
+
 def test_ranks_that_declare_different_samples_are_told_about_shards(model):
     with ranks("for task in wardround.connect(samples=10 + rank): barrier()") as agent:
         [refusal] = [it for it in map(json.loads, agent.stream) if it["kind"] != "ready"]
@@ -268,46 +286,11 @@ def test_equal_shards_that_show_in_the_labels_must_be_declared(model):
         agent.finish()
 
 
-TORCH = "fake = sys.modules.pop('torch.distributed'); import torch; from torch.utils.data import *"
-TORCH += "; sys.modules['torch.distributed'] = fake; import pandas"
-
-
-@pytest.mark.parametrize(
-    ("records", "are_shards"),
-    [
-        ("np.arange(12)[rank::3]", True),
-        ("[f'{rank}-{it}.png' for it in range(4)]", True),
-        ("pandas.DataFrame({'age': np.arange(4) + rank})", True),
-        ("DataLoader(range(12), sampler=DistributedSampler(range(12), 3, rank))", True),
-        ("Subset(range(12), range(rank, 12, 3))", True),
-        ("TensorDataset(torch.arange(400.0).reshape(4, 1, 10, 10) + rank)", True),
-        ("np.roll(np.arange(8).reshape(4, 2), rank, axis=0)", False),
-        ("pandas.DataFrame({'age': np.roll(np.arange(4), rank)})", False),
-        ("np.array([str(it) for it in range(4)], object)", False),
-    ],
-)
-def test_equal_shards_must_be_declared_and_shuffled_records_need_not(model, records, are_shards):
-    script = f"""
-        {"" if records.startswith(("np", "[")) else TORCH}
-        records, labels = {records}, np.array([0, 1, 0, 1])
-        for task in wardround.connect(samples=4):
-            barrier()
-            task.submit(moved(task))
-    """
-    with ranks(script) as agent:
-        if (answer := agent.receive())["kind"] == "ready":
-            file, task = model.read_bytes(), {"study": "s", "version": 0, "round": 1, "settings": ""}
-            # Rank 0 hangs up as soon as it sees the mistake.
-            with contextlib.suppress(BrokenPipeError):
-                agent.send("task", file, **task, time_left=None, bytes=len(file))
-            answer = agent.receive()
-        assert "sharded=True" in answer["message"] if are_shards else answer["kind"] == "update"
-
-
 @known_issue("equal-shards")
-def test_equal_shards_that_no_variable_shows_do_not_undercount_the_site(model):
+def test_equal_shards_that_are_not_declared_do_not_undercount_the_site(model):
     script = """
-        for task in wardround.connect(samples=12 // 3):
+        shard = np.arange(12)[rank::3]
+        for task in wardround.connect(samples=len(shard)):
             barrier()
             task.submit(moved(task))
     """

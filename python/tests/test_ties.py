@@ -3,8 +3,6 @@
 import numpy as np
 import pytest
 
-import wardround
-from agent import Agent
 from test_privacy import HOSPITAL, SHORT_ROUNDS
 from test_special_tensors import two_copies
 
@@ -44,39 +42,6 @@ def test_with_noise_two_copies_are_signed_only_with_their_tie_and_then_stay_equa
     assert not scripted.sign(first, **terms)
     scripted.play(2, first, tied={"embedding": "w"}, **terms)
     np.testing.assert_array_equal(*scripted.model(2).values())
-
-
-@pytest.mark.parametrize("kept", ["embedding", "w"])
-def test_with_noise_both_names_of_an_unnoted_tie_take_the_tensors_own_step(model, kept):
-    script = f"""
-        for task in wardround.connect(samples=1):
-            trained = task.weights["{kept}"] + 0.25
-            tied = dict.fromkeys(task.weights, trained)
-            task.submit(tied if task.settings["ties"] else task.weights)
-    """
-    privacy = {"unit": "hospital", "clip": 1, "max_samples": 1, "least_training_s": 1}
-    wardround.save_model({"embedding": SHARED, "w": -SHARED}, model)
-    with Agent.running(script) as agent:
-        agent.give(model, {"ties": True}, privacy=privacy)
-        np.testing.assert_allclose(agent.update(), 0.25, atol=1e-6)
-        # A script that only sometimes assigns one tensor to the other means to copy it.
-        for ties in False, True:
-            agent.give(model, {"ties": ties}, privacy=privacy)
-            assert (np.abs(agent.update()).max() > 1) == ties
-        agent.finish()
-
-
-def share_of_the_second_step(scripted, lines: str) -> float:
-    """The tie starts at zero, so signing cannot see it. The noise between its names is several clips long."""
-    scripted.open(f"step = 0.6 * draw(40_000, 0) / np.linalg.norm(draw(40_000, 0))\n{lines}")
-    first = {name: np.zeros(40_000, np.float32) for name in ("embedding", "w")}
-    scripted.play(2, first, **SHORT_ROUNDS | {"rounds": 2, "privacy": LITTLE_NOISE | {"epsilon": 1000}})
-    update = scripted.mean_update(2)
-    return scripted.step(2) @ update / (update @ update)
-
-
-def test_the_noise_between_tied_weights_that_start_at_zero_does_not_use_up_the_clip(scripted):
-    assert share_of_the_second_step(scripted, 'new["embedding"] = new["w"]; new["w"] += step') > 0.7
 
 
 def test_the_agent_refuses_a_false_tie_even_if_its_trainer_does_not(scripted):

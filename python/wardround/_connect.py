@@ -19,7 +19,6 @@ from ._meeting import Meeting
 from ._metrics import from_agent
 from ._other_rank import OtherRank
 from ._patients import Privacy
-from ._shards import digests_of_records
 from ._steady import flush_subnormals
 from ._sums import pooled_from
 from ._task import Task
@@ -29,7 +28,7 @@ _Source = Turns | FirstRank | OtherRank
 """Where this process gets its tasks."""
 
 
-def connect(*, samples: int, sharded: bool | None = None) -> Iterator[Task]:
+def connect(*, samples: int, sharded: bool = False) -> Iterator[Task]:
     """Yields a task for each round that invites this site, until the study ends.
 
     `samples` is this site's weight in the average, usually its number of training records. The
@@ -38,20 +37,14 @@ def connect(*, samples: int, sharded: bool | None = None) -> Iterator[Task]:
 
     Under `torchrun`, `srun` or Lightning, every rank runs the same loop and gets the same tasks. `samples`
     and all that a rank reports describe the whole site. With `sharded`, they describe that rank's own
-    records instead, and are pooled over the ranks. If `sharded` is left out, and each rank is seen to hold
-    `samples` records of its own, the loop raises an error.
+    records instead, and are pooled over the ranks.
 
     If no agent has started the script, it trains alone for three rounds on `study.toml`, or on the file that
     `WARDROUND_STUDY_FILE` names. That is for debugging, and sends nothing anywhere.
     """
     if not isinstance(samples, numbers.Integral) or not 0 < samples < 2**64:
         raise ValueError(f"samples is {samples!r}; pass a whole number above 0, such as len(records)")
-    if not has_agent():
-        return tasks_alone(int(samples))
-    source = _source()
-    if not isinstance(source, Turns):
-        source.records = digests_of_records(sys._getframe(1), int(samples)) if sharded is None else []
-    return _tasks(source, int(samples), bool(sharded))
+    return _tasks(_source(), int(samples), bool(sharded)) if has_agent() else tasks_alone(int(samples))
 
 
 def _tasks(source: _Source, samples: int, sharded: bool) -> Iterator[Task]:

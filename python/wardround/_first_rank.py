@@ -23,7 +23,6 @@ from numpy.typing import NDArray
 from ._link import AgentError, Link, Offer, Payload, Question, arrays_in
 from ._meeting import Meeting, call_first_rank
 from ._pooling import Message, have_undeclared_shards, site_figures
-from ._shards import are_shards
 from ._sketch import Sketch, first_difference
 from ._turns import Turn, Turns
 
@@ -47,7 +46,6 @@ class _Rank:
     is_training: bool = False
     figures: list[Message] = field(default_factory=list)
     sketch: Sketch | None = None
-    records: list[str] = field(default_factory=list)
 
     def begin(self) -> None:
         self.is_asking, self.is_training, self.figures, self.sketch = False, True, [], None
@@ -78,8 +76,6 @@ class _Round:
 
 class FirstRank:
     def __init__(self, meeting: Meeting, turns: Turns) -> None:
-        self.records: list[str] = []
-        """The digests of what this rank may have counted as its samples."""
         self._meeting, self._turns = meeting, turns
         self._changed = threading.Condition()
         self._ranks = {0: _Rank(None)}
@@ -105,7 +101,7 @@ class FirstRank:
         with self._changed:
             self._round, self._is_finished = _Round(*given) if given else None, not given
             self._hand_out()
-            notice = self._notice if len(self._ranks) > 1 else None
+            notice = self._notice if self._meeting.size or len(self._ranks) > 1 else None
         return (given[0], _FirstTurn(self, given[1], self._ranks[0].figures, notice)) if given else None
 
     def send_exception(self, message: str) -> None:
@@ -133,11 +129,6 @@ class FirstRank:
                 f"ValueError: the ranks declare {counts[0]} and {counts[-1]} samples. Pass the whole site's "
                 "count in each, or else each rank's own with wardround.connect(samples=..., sharded=True)"
             )
-        elif are_shards([self.records, *(rank.records for rank in ranks)]):
-            self._fail(
-                f"ValueError: each rank declares {counts[0]} samples and holds that many records of its own. "
-                "Pass sharded=True to wardround.connect, or sharded=False if that is the whole site's count"
-            )
 
     def _hand_out(self) -> None:
         links = [rank.link for rank in self._ranks.values() if rank.link]
@@ -163,7 +154,6 @@ class FirstRank:
                 if number in self._ranks:
                     return link.send("refused", message=f"another process is rank {number} already")
                 rank = self._ranks[number] = _Rank(link, request["samples"], request["sharded"], True)
-                rank.records = request["records"]
                 self._meeting.note_arrivals(len(self._ranks))
                 self._welcome(rank, link)
             while True:
@@ -212,7 +202,6 @@ class FirstRank:
     def _take(self, rank: _Rank, message: Message) -> None:
         with self._changed:
             if message.kind == "ready":
-                rank.records = message.fields["records"]
                 self._note_request(rank, message.fields["samples"], message.fields["sharded"])
             elif message.kind in _FIGURES:
                 rank.figures.append(message)

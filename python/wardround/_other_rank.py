@@ -21,8 +21,6 @@ class OtherRank:
             # `srun --unbuffered` could put this rank's prints into the middle of one of rank 0's lines.
             os.dup2(2, 1)
         give_up_input()
-        self.records: list[str] = []
-        """The digests of what this rank may have counted as its samples."""
         self._meeting = meeting
         self._link: Link | None = None
         self._lock = threading.Lock()
@@ -37,9 +35,7 @@ class OtherRank:
                 self._link = Link(connection, _GONE)
                 end_with(connection.fileno(), _GONE, unless=lambda: not self._is_in_loop)
             self._requests += 1
-            self._link.send(
-                "ready", rank=self._meeting.rank, samples=samples, sharded=sharded, records=self.records
-            )
+            self._link.send("ready", rank=self._meeting.rank, samples=samples, sharded=sharded)
             offer = self._link.receive_offer()
             self._is_in_loop = offer is not None
             return (offer, _OtherTurn(self, self._requests)) if offer else None

@@ -25,32 +25,6 @@ def aliases(model: Weights, weights: Mapping[str, Any]) -> dict[str, str]:
     return {name: it for name, it in ties.items() if name not in model and it in model}
 
 
-def with_shared_steps(model: Model, new: Mapping[str, Any]) -> Mapping[str, Any]:
-    """The weights in which all names of one tensor take that tensor's own step, from their own old values.
-
-    With noise, names whose tie is not noted arrive with different values. The trainer keeps one of those,
-    so the others' steps would hold that difference, which is mostly noise and would use up the clip.
-    Names count as tied if they have shared their memory in all weights that this process has submitted.
-    A target network that is only assigned now and then does not.
-    """
-    global _always_tied
-    floats = [name for name, old in model.unfrozen().items() if number_type(old).kind == "f"]
-    ties = set(find_ties({it: new[it] for it in floats if it in new and it not in model.local}).items())
-    _always_tied = ties if _always_tied is None else ties & _always_tied
-    changed: Weights = {}
-    for source in {source for _, source in _always_tied}:
-        names = sorted([source, *(copy for copy, it in _always_tied if it == source)])
-        olds, trained = {name: widen(model.tensors[name]) for name in names}, to_array(new[source])
-        if all(old.shape == trained.shape for old in olds.values()):
-            kept = min(olds.values(), key=lambda old: np.abs(trained - old).sum(dtype=np.float64))
-            step = np.subtract(trained, kept, dtype=np.result_type(kept, np.float32))
-            changed |= {name: old + step for name, old in olds.items() if not np.array_equal(old, kept)}
-    return {**new, **changed} if changed else new
-
-
-_always_tied: set[tuple[str, str]] | None = None
-
-
 def find_drifting_tie(model: Model, new: Mapping[str, Any]) -> tuple[str, str] | None:
     """Two names that a trainer was given with different values, and has handed back with the same.
 
