@@ -10,7 +10,7 @@ use wardround_ledger::{Command, Decision, Entry, Ledger, Study};
 use wardround_model::Metrics;
 use wardround_plan::{ClipNorm, Clipping};
 use wardround_protocol::numbering::step_of;
-use wardround_protocol::{AllianceEvent, BACKUP_LEASE, Event, Line, Mode, Operation, Panel, Retention};
+use wardround_protocol::{AllianceEvent, BACKUP_LEASE, Event, Line, Mode, Operation, Retention};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
@@ -109,11 +109,24 @@ struct Keeping {
     files: BTreeSet<Digest>,
 }
 
+/// A figure with its score, and the last figure of a jump with that one's score.
+#[derive(Clone, Default)]
+struct Compared {
+    sites: BTreeSet<Name>,
+    score: f64,
+    link: (f64, f64),
+}
+
 /// Its figures are turned so that the least is the best.
 #[derive(Clone, Default)]
 struct Ranking {
     figures: Vec<(u64, f64)>,
-    panel: Panel,
+    /// Every figure that was compared, and how many of them came before the study last went back.
+    compared: Vec<Compared>,
+    before_return: usize,
+    /// The sites of those that were passed over since the last.
+    passed_over: Vec<BTreeSet<Name>>,
+    is_sampled: bool,
     to_beat: Option<f64>,
     misses: u32,
 }
@@ -220,7 +233,7 @@ impl Promises {
             }
             Event::Restored { version, from_version, .. } => {
                 self.copy(*from_version, *version);
-                self.ranking.panel.go_back();
+                self.ranking.before_return = self.ranking.compared.len();
                 self.ranking
                     .figures
                     .retain(|(version, _)| version <= from_version && !self.versions[version].is_deleted);
@@ -357,11 +370,38 @@ impl Ranking {
         sites: &[Name],
         study: &Study,
     ) -> Option<(f64, bool)> {
-        let (rule, metrics) = study.charter.body.best.as_ref().zip(metrics.as_ref())?;
-        let ranked = self.panel.rank(&study.charter.body, metrics, sites)?;
-        let score = if rule.mode == Mode::Min { ranked.score } else { -ranked.score };
+        let (rule, loss) = study.charter.body.best.as_ref().zip(metrics.as_ref()?.loss)?;
+        let figure = if rule.mode == Mode::Min { loss } else { -loss };
+        let sites = BTreeSet::from_iter(sites.iter().cloned());
+        let last = self.compared.last().cloned().unwrap_or_default();
+        let (lost, gained) = (&last.sites - &sites, &sites - &last.sites);
+        let last_three = self.passed_over.last_chunk::<3>();
+        let is_gone = |site| last_three.is_some_and(|three| three.iter().all(|it| !it.contains(site)));
+        let may_wait = self.passed_over.len() < if self.is_sampled { 3 } else { 12 };
+        if gained.is_empty() && !lost.is_empty() && may_wait && !lost.iter().any(is_gone) {
+            self.passed_over.push(sites);
+            return None;
+        }
+        self.passed_over.clear();
+        let best = self.compared[self.before_return..].iter().min_by(|a, b| a.score.total_cmp(&b.score));
+        let score_by = |(linked_figure, linked_score): (f64, f64)| linked_score + (figure - linked_figure);
+        let (mut link, mut has_jumped) = (last.link, false);
+        if sites == last.sites {
+            self.is_sampled = false;
+        } else if let Some(best) = best.filter(|it| it.sites == sites) {
+            link = best.link;
+        } else {
+            self.is_sampled |= !lost.is_empty() && !gained.is_empty();
+            has_jumped =
+                best.is_some() && !self.is_sampled && (lost.is_empty() || score_by(link) < last.score);
+            if has_jumped {
+                link = (figure, last.score.next_down());
+            }
+        }
+        let score = score_by(link);
+        self.compared.push(Compared { sites, score, link });
         self.figures.push((version, score));
-        Some((score, ranked.has_jumped))
+        Some((score, has_jumped))
     }
 
     fn try_patience(&mut self, (score, has_jumped): (f64, bool)) {
