@@ -6,8 +6,9 @@
 
 **The cause.** The connector passed `samples` as the number of evaluated records, so the loss counted as that of one record.
 
-**The fix.** FLARE's messages have no such number, and a guess could show the figure of a few patients. So the site states it with `--records`. If a site with one sample reports figures and hands the weights back unchanged, but has not stated it, its trainer fails and names that option.
+**The fix.** FLARE's messages have no such number, and a guess could show the figure of a few patients. So the site states it with `--records`. A site with one sample that has not stated it is told so in its log.
+A first form refused such a site if its weights were unchanged. An independent test (QG5) showed that this stopped sites of equal weight whose learning rate starts at zero.
 
 **The tests** are in [`test_flare_scoring.py`](../python/tests/test_flare_scoring.py).
 
-**The cost.** Such a site sits rounds out until it has the option.
+**The cost.** Without that option, the site's figures stay hidden.

@@ -6,7 +6,7 @@
 
 **The cause.** PEFT puts `base_model.model.` before every name, and the base's configuration knows none of those.
 
-**The fix.** Such a version is refused unless the folder is an adapter's. Other names are not compared, since the libraries rename tensors as they load them.
+**The fix.** Such a version is refused unless the folder is an adapter's. It is also refused if it has whole modules that PEFT saves, such as a classifier, since PEFT loads those only under other names (QG6). Other names are not compared, since the libraries rename tensors as they load them.
 
 **The test** is `test_a_peft_network_is_not_written_like_its_base`.
 

@@ -107,11 +107,14 @@ def test_model_get_writes_a_new_folder_like_the_original(tmp_path):
     assert list(wardround.load_model("net")) == ["a", "b"]
 
 
-def test_a_peft_network_is_not_written_like_its_base(tmp_path):
+@pytest.mark.parametrize("name", ["a", "head.modules_to_save.default.weight"])
+def test_a_peft_network_is_not_written_like_its_base(tmp_path, name):
     write_shards()
+    if name != "a":
+        Path("net/adapter_config.json").write_text("{}")
     with Scripted(tmp_path) as scripted:
         scripted.open()
-        assert scripted.sign({"base_model.model.a": np.zeros(4, np.float32)})
+        assert scripted.sign({f"base_model.model.{name}": np.zeros(4, np.float32)})
         scripted.operate("study start study.toml --charter charter.json")
         assert "PEFT" in scripted.attempt("model get --kit operator --like net --out x").stderr
         assert not Path("x").exists()

@@ -200,3 +200,9 @@ def test_table_one_has_a_small_column_that_never_varies():
     last = run("table_one.contribute(data)", [{"dose": np.full(300, 5e-6)}] * 3, table_one.terms(DOSE))
     row = table_one.result(DOSE, last.model, last.pooled)["dose"]
     assert [row["mean"], row["median"], row["deviation"]] == pytest.approx([5e-6, 5e-6, 0], rel=0, abs=1e-20)
+
+
+def test_table_one_counts_a_site_whose_own_figures_are_shown():
+    terms = table_one.terms(DOSE) | {"disclosure": {"shown_sites": ["site-0"]}}
+    last = run("table_one.contribute(data)", [{"dose": np.arange(100)}] * 4, terms)
+    assert table_one.result(DOSE, last.model, last.pooled)["dose"]["count"] == 400

@@ -38,8 +38,11 @@ def test_a_flare_site_that_only_scores_has_a_figure(mishaps, frameworks_python):
     assert pytest.approx(0.3123, abs=1e-3) in losses
 
 
-def test_a_flare_site_that_only_scores_must_say_how_many_records_it_has(frameworks_python, model, tmp_path):
+def test_a_flare_site_with_one_sample_is_told_why_and_still_takes_part(
+    frameworks_python, model, tmp_path, capfd
+):
     body = "flare.init(); flare.send(flare.FLModel(params=flare.receive().params, metrics={'loss': 0.5}))"
     with flare_site(body, frameworks_python, tmp_path) as agent:
         agent.give(model)
-        assert "--records" in agent.receive()["message"]
+        assert [agent.receive()["kind"] for _ in range(2)] == ["evaluation", "update"]
+    assert "--records" in capfd.readouterr().err

@@ -66,6 +66,15 @@ def _nullable_gaps(value: Any, shape: tuple[int, ...]) -> NDArray[np.bool_]:
         if isinstance(value, arrow.Table | arrow.RecordBatch):
             return np.column_stack([_nullable_gaps(column, shape[:1]) for column in value.columns])
     pandas = sys.modules.get("pandas")
+    if pandas and isinstance(value, pandas.DataFrame) and value.size:
+        # A frame of whole numbers gives a categorical's gaps as the least int64.
+        return np.column_stack([_nullable_gaps(column, shape[:1]) for _, column in value.items()])
+    if (
+        isinstance(value, list | tuple)
+        and len(shape) > 1
+        and not set(map(type, value)) <= {list, tuple, np.ndarray}
+    ):
+        return np.stack([_nullable_gaps(part, shape[1:]) for part in value])
     if pandas and isinstance(getattr(value, "dtype", None), pandas.api.extensions.ExtensionDtype):
         return np.asarray(pandas.isna(value))
     return np.zeros(shape, bool)

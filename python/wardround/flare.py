@@ -19,7 +19,6 @@ import sys
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
-import numpy as np
 import nvflare.client.api
 from nvflare.client import FLModel, ParamsType
 from nvflare.client.api_spec import CLIENT_API_KEY
@@ -29,7 +28,7 @@ from nvflare.fuel.data_event.data_bus import DataBus
 from ._connect import connect
 from ._link import has_agent
 from ._task import Task
-from ._tensors import to_array, widen
+from ._tensors import to_array
 from ._turns import nameless_file
 
 __all__ = ["UnsupportedError", "run"]
@@ -197,7 +196,7 @@ class _ClientAPI(InProcessClientAPI):  # type: ignore[misc]
             old = task._model.tensors
             weights = {name: _add(old.get(name), step) for name, step in weights.items()}
         if loss is not None or metrics.keys() & task.metrics.keys():
-            records = self._evaluated_records(task, weights)
+            records = self._evaluated_records()
             if loss is not None:
                 task.evaluate(loss=loss, records=records)
             task._pass_on(metrics, records)
@@ -206,18 +205,14 @@ class _ClientAPI(InProcessClientAPI):  # type: ignore[misc]
         self.has_sent = True
         self._task = self._received = None
 
-    def _evaluated_records(self, task: Task, weights: Mapping[str, Any]) -> int:
+    def _evaluated_records(self) -> int:
         """A site that only scores declares one sample, and the figures of one record would be hidden."""
-        if self._records is not None:
-            return self._records
-        old = task._model.unfrozen()
-        is_unchanged = (np.array_equal(widen(old[it]), to_array(weights[it])) for it in old if it in weights)
-        if self._samples == 1 and old and not (task.scoring or task.privacy) and all(is_unchanged):
-            raise ValueError(
-                "this site has one sample and only scores the model, so its figures would be hidden as those "
-                "of one record; say how many records it evaluates with --records"
+        if self._records is None and self._samples == 1:
+            logging.getLogger("wardround").warning(
+                "this site's figures count as those of one record, so they may be hidden; "
+                "say how many records it evaluates with --records"
             )
-        return self._samples
+        return self._samples if self._records is None else self._records
 
     def system_info(self) -> dict[str, str]:
         return _Info(self, self._info)

@@ -66,6 +66,11 @@ impl Original {
         let weights = draft.path().join(self.name_of_weights());
         download_weights(client, version, &weights, progress).await?;
         let header = header_of(&weights).with_context(trouble)?;
+        ensure!(
+            !header.layout().tensors().iter().any(|it| it.name.contains(".modules_to_save.")),
+            "the study's PEFT network trains whole modules too, which PEFT loads only under other names; fetch the version \
+             without --like, load it with `load_state_dict`, and call `save_pretrained`"
+        );
         let is_wrapped = header.layout().tensors().iter().any(|it| it.name.starts_with("base_model.model."));
         ensure!(
             !is_wrapped || self.folder.join("adapter_config.json").is_file(),
