@@ -136,8 +136,10 @@ pub struct SiteEvents {
 /// The versions whose local tensors a site may need again.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct KeptVersions {
-    /// The versions that the study keeps or that a backup lists. It is `None` as long as those are all.
+    /// It is `None` as long as no version has been deleted.
     pub only: Option<Vec<u64>>,
+    /// The deleted versions that a backup has listed.
+    pub in_backups: Vec<u64>,
     pub best: Option<u64>,
 }
 

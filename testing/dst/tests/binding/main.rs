@@ -49,6 +49,8 @@ const HARMLESS: &[&str] = &[
     // The state machine never reads these. They say which old local tensors the agent keeps, and never those in use.
     ".kept_versions",
     ".kept_versions.best",
+    ".kept_versions.in_backups",
+    ".kept_versions.in_backups[]",
     ".kept_versions.only",
     ".kept_versions.only[]",
     // Nor this. It frees a model for other studies only if the agent has itself heard of no sum on it.

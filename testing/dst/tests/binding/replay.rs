@@ -100,7 +100,8 @@ impl Recording {
             // A node lists these only to a site whose own study has not been started.
             first.other_studies.push(("stroke".parse().unwrap(), Default::default()));
             first.charter = vec![1, 2];
-            first.kept_versions = Some(KeptVersions { only: Some(vec![1, 2]), best: Some(1) });
+            first.kept_versions =
+                Some(KeptVersions { only: Some(vec![1, 2]), in_backups: vec![0], best: Some(1) });
             first.unopened_model = Some(Default::default());
             let bytes = vec![1, 2].into();
             first.model = Some(if number % 2 == 0 {

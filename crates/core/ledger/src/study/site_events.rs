@@ -58,9 +58,12 @@ impl Study {
 
     fn kept_versions(&self) -> KeptVersions {
         let numbers = self.versions.iter().map(|version| version.number);
-        let kept = Vec::from_iter(numbers.filter(|&number| self.versions.can_come_back(number)));
+        let (in_backups, kept): (Vec<_>, Vec<_>) = numbers
+            .filter(|&it| self.versions.can_come_back(it))
+            .partition(|&it| self.versions.is_deleted(it));
         KeptVersions {
             only: (kept.len() < self.versions.len()).then_some(kept),
+            in_backups,
             best: self.best().map(|best| best.version),
         }
     }

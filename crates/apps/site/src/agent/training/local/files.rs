@@ -64,8 +64,8 @@ impl Files {
         self.disk.write_pieces_atomically(&file_name(number), [Ok(&header[..]), Ok(data)])
     }
 
-    /// Removes older files until they leave as much room as they take. Those that serve no kept version go first, and those for
-    /// `version` and for the best version always stay.
+    /// Removes older files until they leave as much room as they take. Those that no backup or kept version needs go first,
+    /// and then those that only a backup needs. Those for `version` and for the best version always stay.
     pub fn make_room(&self, version: u64, kept: &KeptVersions) -> io::Result<()> {
         let numbers = self.numbers()?;
         let serving = |versions: &[u64]| {
@@ -74,9 +74,11 @@ impl Files {
         let needed = serving(&[version, kept.best.unwrap_or(version)]);
         // A list that lacks the task's version is from an earlier round.
         let wanted = kept.only.as_deref().filter(|only| only.contains(&version)).map(serving);
-        let (older, surplus): (Vec<u64>, Vec<u64>) = numbers
-            .difference(&needed)
-            .partition(|number| wanted.as_ref().is_none_or(|it| it.contains(number)));
+        let (is_wanted, for_backups) =
+            (|number: &u64| wanted.as_ref().is_none_or(|it| it.contains(number)), serving(&kept.in_backups));
+        let (mut older, surplus): (Vec<u64>, Vec<u64>) =
+            numbers.difference(&needed).partition(|number| is_wanted(number) || for_backups.contains(number));
+        older.sort_by_key(is_wanted);
 
         let Some(&any) = older.last().or(surplus.last()) else { return Ok(()) };
         let file_bytes = self.disk.open_file(&file_name(any))?.len()?;
@@ -192,7 +194,7 @@ mod tests {
             for &number in &all {
                 files.disk.open_or_create(&file_name(number)).unwrap().set_len(file_bytes).unwrap();
             }
-            files.make_room(11, &KeptVersions { only, best: Some(6) }).unwrap();
+            files.make_room(11, &KeptVersions { only, best: Some(6), in_backups: Vec::new() }).unwrap();
             files.numbers().unwrap()
         };
         assert_eq!(left(MOST_SURPLUS_BYTES, None), all);
@@ -222,9 +224,25 @@ mod tests {
         let disk = Disk::open_on(folder.path(), std::sync::Arc::new(Quota(folder.path().into()))).unwrap();
         let files = Files::new(disk, Vec::new());
         for version in 0..100 {
-            files.make_room(version, &KeptVersions { only: None, best: Some(1) }).unwrap();
+            files.make_room(version, &KeptVersions { best: Some(1), ..KeptVersions::default() }).unwrap();
             files.write(version + 1, &tensors()).unwrap();
         }
         assert!(files.numbers().unwrap().is_superset(&[1, 98, 99, 100].into()));
+    }
+
+    #[test]
+    fn the_files_of_backups_give_way_to_those_of_kept_versions() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = Disk::open_on(folder.path(), std::sync::Arc::new(Quota(folder.path().into()))).unwrap();
+        let files = Files::new(disk, Vec::new());
+        for version in 0..100 {
+            let in_backups = (2..version).step_by(10).collect();
+            files
+                .make_room(version, &KeptVersions { only: Some(vec![1, version]), in_backups, best: None })
+                .unwrap();
+            files.write(version + 1, &tensors()).unwrap();
+        }
+        let left = files.numbers().unwrap();
+        assert!(left.is_superset(&[1, 92, 99, 100].into()) && !left.contains(&2), "{left:?}");
     }
 }
