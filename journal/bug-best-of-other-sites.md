@@ -13,6 +13,9 @@
 [The rule](../crates/core/protocol/src/charter/panel.rs) now waits for up to twelve figures if the missing sites take turns. When a site joins, or has been missing for longer than three, it links the two series as a price index does when its basket changes: the jump counts as no gain, and is taken out of all later figures.
 That is off by the true gain of those few rounds, which is small near the best version. Figures of the best version's own sites are always compared directly.
 
+A test of that fix found two ways in which a version won although the same sites had scored it worse. Going back kept the jump of sites that had been revoked (QE1), and a site's leaving and its return each won a tie (QE2).
+So the rule remembers its last eight sets of sites, takes the nearest of them after going back, and places a jump at the first figure that lacked the site. The table below is from before that change.
+
 We simulated each rule on 600 studies of 40 rounds, with five unequal sites unless stated. The loss falls from 0.7 and then slowly rises, and the sites' own levels have a standard deviation of 0.3.
 The table has the mean by which the chosen version's loss over all sites exceeds the true best, in thousandths.
 

@@ -169,6 +169,29 @@ fn a_long_absence_of_one_site_does_not_choose_the_best_version() {
 }
 
 #[test]
+fn a_version_that_is_worse_on_the_same_sites_does_not_win_after_an_absence() {
+    for step in [0.02, -0.001] {
+        let away = [0.0, 1.0, 2.0, 3.0].map(|rounds| (4, 0.43 + rounds * step));
+        let rig = after_figures(None, &[&[(5, 0.6), (5, 0.51)][..], &away, &[(5, 0.61)]].concat());
+        assert_eq!(best(&rig), if step > 0.0 { 1 } else { 5 });
+    }
+}
+
+#[test]
+fn going_back_to_before_a_site_joined_takes_its_jump_back() {
+    let rig = after_figures(None, &[]);
+    let (charter, sites) = (&study(&rig).charter.body, Vec::from_iter((0..5).map(name)));
+    for with_newcomer in [5.0, 0.1] {
+        let mut panel = wardround_protocol::Panel::default();
+        for (count, figure) in [(4, 0.9), (5, with_newcomer)] {
+            panel.rank(charter, &loss(figure), &sites[..count]).unwrap();
+        }
+        panel.go_back();
+        assert_eq!(panel.rank(charter, &loss(0.95), &sites[..4]).map(|it| it.score), Some(0.95));
+    }
+}
+
+#[test]
 fn a_site_that_joins_late_neither_chooses_the_best_version_nor_uses_up_the_patience() {
     let rig = after_figures(Some(2), &[(4, 2.0), (4, 1.5), (5, 4.0), (5, 3.5), (5, 3.0), (5, 3.1)]);
     assert_eq!(study(&rig).best().map(|it| (it.version, it.value)), Some((4, 3.0)));

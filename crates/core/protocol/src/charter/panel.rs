@@ -16,14 +16,16 @@ use super::{BestRule, Charter, Mode, Ranked};
 pub struct Panel {
     /// That of the last figure that was compared.
     scale: Scale,
-    /// The score of that figure. There is none after going back.
+    /// Those of the latest different sets of sites, the newest last. A set that returns needs no new estimate.
+    known_scales: Vec<Scale>,
+    /// The score of the last figure that was compared. There is none after going back.
     last_score: Option<f64>,
     /// The best score since the study last went back, with its scale.
     best: Option<(f64, Scale)>,
     /// Set if sites have come and gone at once, and no set has come twice since. That is usual if a study invites a sample.
     is_sampled: bool,
-    /// The sites that each figure has lacked which was passed over since the last one was compared.
-    absences: Vec<BTreeSet<Name>>,
+    /// Each figure that was passed over since the last one was compared, after the sites that it lacked.
+    absences: Vec<(BTreeSet<Name>, f64)>,
 }
 
 /// Turns the figures of one set of sites into scores, by one figure whose score is known.
@@ -39,6 +41,7 @@ impl Panel {
     const LONGEST_ABSENCE: usize = 3;
     /// No more figures in a row are passed over, even if the missing sites take turns.
     const MOST_PASSED_OVER: usize = 12;
+    const MOST_KNOWN_SCALES: usize = 8;
 
     /// Takes the [figure](BestRule::figure) of a round that has counted these sites. `None` if it is passed over.
     pub fn rank(&mut self, charter: &Charter, metrics: &Metrics, sites: &[Name]) -> Option<Ranked> {
@@ -50,10 +53,14 @@ impl Panel {
         // A site whose own figures are shown is in no pooled one.
         let sites =
             BTreeSet::from_iter(sites.iter().filter(|it| !charter.shown_sites.contains(*it)).cloned());
-        if self.passes_over(&sites) {
+        if self.last_score.is_none() {
+            self.take_nearest_scale(&sites);
+        }
+        if self.passes_over(&sites, figure) {
             return None;
         }
         let has_jumped = self.follow(sites, figure, rule);
+        self.remember_scale();
         let score = self.scale.score_of(figure);
         if self.best.as_ref().is_none_or(|&(best, _)| rule.gain(score, best) > 0.0) {
             self.best = Some((score, self.scale.clone()));
@@ -64,19 +71,36 @@ impl Panel {
 
     /// The study goes back, so its next figure does not follow its last.
     pub fn go_back(&mut self) {
-        (self.last_score, self.best) = (None, None);
+        (self.last_score, self.best, self.absences) = (None, None, Vec::new());
     }
 
-    fn passes_over(&mut self, sites: &BTreeSet<Name>) -> bool {
+    /// Going back often undoes a change of the sites, so the last scale may not be the right one.
+    fn take_nearest_scale(&mut self, sites: &BTreeSet<Name>) {
+        let distance = |scale: &&Scale| scale.sites.symmetric_difference(sites).count();
+        if let Some(nearest) = self.known_scales.iter().rev().min_by_key(distance) {
+            self.scale = nearest.clone();
+        }
+    }
+
+    fn remember_scale(&mut self) {
+        self.known_scales.retain(|known| known.sites != self.scale.sites);
+        if self.known_scales.len() == Self::MOST_KNOWN_SCALES {
+            self.known_scales.remove(0);
+        }
+        self.known_scales.push(self.scale.clone());
+    }
+
+    fn passes_over(&mut self, sites: &BTreeSet<Name>, figure: f64) -> bool {
         let absent = &self.scale.sites - sites;
         let has_left = |site| {
-            self.absences.iter().rev().take_while(|it| it.contains(site)).count() >= Self::LONGEST_ABSENCE
+            self.absences.iter().rev().take_while(|(absent, _)| absent.contains(site)).count()
+                >= Self::LONGEST_ABSENCE
         };
         let most = if self.is_sampled { Self::LONGEST_ABSENCE } else { Self::MOST_PASSED_OVER };
         let is_a_part = !absent.is_empty() && sites.is_subset(&self.scale.sites);
         let passes = is_a_part && self.absences.len() < most && !absent.iter().any(has_left);
         if passes {
-            self.absences.push(absent);
+            self.absences.push((absent, figure));
         }
         passes
     }
@@ -87,14 +111,18 @@ impl Panel {
             self.is_sampled = false;
             return false;
         }
-        // The best version's own sites need no estimate.
-        if let Some((_, scale)) = self.best.as_ref().filter(|(_, scale)| scale.sites == sites) {
+        let mut scales = self.best.iter().map(|(_, scale)| scale).chain(&self.known_scales);
+        if let Some(scale) = scales.find(|scale| scale.sites == sites) {
             self.scale = scale.clone();
             return false;
         }
         let (have_joined, have_left) =
             (sites.is_superset(&self.scale.sites), sites.is_subset(&self.scale.sites));
         self.is_sampled |= !have_joined && !have_left;
+        // The jump was at the first figure of these sites, even if that one was passed over.
+        let absent = &self.scale.sites - &sites;
+        let first = self.absences.iter().find(|(lacked, _)| have_left && *lacked == absent);
+        let figure = first.map_or(figure, |&(_, first)| first);
         self.scale.sites = sites;
         let Some(last) = self.last_score.filter(|_| !self.is_sampled) else { return false };
         // A spoiled model can be the reason why a site fails, so a figure that gets worse as sites leave is believed.

@@ -124,8 +124,8 @@ struct Ranking {
     /// Every figure that was compared, and how many of them came before the study last went back.
     compared: Vec<Compared>,
     before_return: usize,
-    /// The sites of those that were passed over since the last.
-    passed_over: Vec<BTreeSet<Name>>,
+    /// The sites and figures of those that were passed over since the last.
+    passed_over: Vec<(BTreeSet<Name>, f64)>,
     is_sampled: bool,
     to_beat: Option<f64>,
     misses: u32,
@@ -234,6 +234,7 @@ impl Promises {
             Event::Restored { version, from_version, .. } => {
                 self.copy(*from_version, *version);
                 self.ranking.before_return = self.ranking.compared.len();
+                self.ranking.passed_over.clear();
                 self.ranking
                     .figures
                     .retain(|(version, _)| version <= from_version && !self.versions[version].is_deleted);
@@ -373,32 +374,37 @@ impl Ranking {
         let (rule, loss) = study.charter.body.best.as_ref().zip(metrics.as_ref()?.loss)?;
         let figure = if rule.mode == Mode::Min { loss } else { -loss };
         let sites = BTreeSet::from_iter(sites.iter().cloned());
-        let last = self.compared.last().cloned().unwrap_or_default();
+        let mut seen = BTreeSet::new();
+        let recent = Vec::from_iter(self.compared.iter().rev().filter(|it| seen.insert(&it.sites)).take(8));
+        let has_gone_back = self.before_return == self.compared.len();
+        let distance = |it: &&Compared| if has_gone_back { (&it.sites ^ &sites).len() } else { 0 };
+        let last = recent.iter().copied().min_by_key(distance).cloned().unwrap_or_default();
         let (lost, gained) = (&last.sites - &sites, &sites - &last.sites);
         let last_three = self.passed_over.last_chunk::<3>();
-        let is_gone = |site| last_three.is_some_and(|three| three.iter().all(|it| !it.contains(site)));
+        let is_gone = |site| last_three.is_some_and(|three| three.iter().all(|it| !it.0.contains(site)));
         let may_wait = self.passed_over.len() < if self.is_sampled { 3 } else { 12 };
         if gained.is_empty() && !lost.is_empty() && may_wait && !lost.iter().any(is_gone) {
-            self.passed_over.push(sites);
+            self.passed_over.push((sites, figure));
             return None;
         }
-        self.passed_over.clear();
+        let first = self.passed_over.drain(..).find(|it| it.0 == sites).map_or(figure, |it| it.1);
         let best = self.compared[self.before_return..].iter().min_by(|a, b| a.score.total_cmp(&b.score));
-        let score_by = |(linked_figure, linked_score): (f64, f64)| linked_score + (figure - linked_figure);
+        let score_by =
+            |figure: f64, (linked_figure, linked_score): (f64, f64)| linked_score + (figure - linked_figure);
         let (mut link, mut has_jumped) = (last.link, false);
         if sites == last.sites {
             self.is_sampled = false;
-        } else if let Some(best) = best.filter(|it| it.sites == sites) {
-            link = best.link;
+        } else if let Some(same) = best.into_iter().chain(recent).find(|it| it.sites == sites) {
+            link = same.link;
         } else {
             self.is_sampled |= !lost.is_empty() && !gained.is_empty();
             has_jumped =
-                best.is_some() && !self.is_sampled && (lost.is_empty() || score_by(link) < last.score);
+                best.is_some() && !self.is_sampled && (lost.is_empty() || score_by(first, link) < last.score);
             if has_jumped {
-                link = (figure, last.score.next_down());
+                link = (first, last.score.next_down());
             }
         }
-        let score = score_by(link);
+        let score = score_by(figure, link);
         self.compared.push(Compared { sites, score, link });
         self.figures.push((version, score));
         Some((score, has_jumped))
