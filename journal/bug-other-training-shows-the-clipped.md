@@ -13,5 +13,5 @@ It took no amendment if the trainer's rate followed `task.step`. After a rejecte
 
 **The tests** are in [`other_training.rs`](../crates/core/ledger/tests/ledger/other_training.rs), on 3, 5 and 12 unequal sites, and in the verifier's [`terms.rs`](../crates/io/audit/tests/verify/terms.rs).
 
-**The cost.** A study with too few sites to spare needs a waiver with names to repeat such a step. That is every step under `clip_norm = "median"` or a number, and by default only one with an outlier.
+**The cost.** A study with too few sites to spare needs a waiver with names to repeat such a step. By default that is only a step with an outlier. Under `clip_norm = "median"` or a number it is every step, unless the size reports show that both sums clipped nobody, or that both clipped everybody.
 A retry still takes the trainers' code to be unchanged, [as it does their records](bug-retry-shows-records.md). Without clipping, a site that alone ignores a changed setting stands out in the same way.

@@ -6,9 +6,10 @@
 
 **The cause.** Sums are filed by the number of steps before them. A step of zeros on only one of two paths files the same model under two numbers, and every later model too. So carrying the record over by one step would not have been enough.
 
-**The fix.** [The gate](one-gate.md) opens a sum of zeros only if no sum on that model has moved, and repeats a saved step of zeros only as one. A scoring round makes no step, and is free of this. `audit verify` asks the same rule, but passes a sum of zeros in a study that has scoring rounds.
+**The fix.** A step of zeros that only one pass makes is not counted. If an earlier sum on the model has moved, the study stays in that era. If the saved step of an era was zero, later passes go straight to the next. The `opened` line marks a sum of zeros, so `audit verify` counts alike.
 
-**The test.** `a_repeated_step_is_zero_exactly_if_it_was_the_first_time` in [`gate.rs`](../crates/core/ledger/tests/ledger/gate.rs).
+**The first fix** opened a sum of zeros only if the earlier ones on its model were zero too, and the other way round. A rate that warms up from zero by `task.step` then [needed a waiver for all sites](bug-restore-warns-too-late.md) after going back. It also stopped SCAFFOLD, until studies that keep their sites were exempt.
 
-**The cost.** Such a study waits until its trainers do as they did before, or the root signs a waiver for all its sites.
-Our first form also stopped SCAFFOLD, which begins afresh with a step of zeros after going back. A study whose versions must all count the same sites cannot lose one this way, so it is now exempt.
+**The test.** `steps_of_zeros_on_either_pass_need_no_waiver_with_names_and_leave_every_site_protected` in [`gate.rs`](../crates/core/ledger/tests/ledger/gate.rs), on 3, 5 and 12 unequal sites.
+
+**The cost.** Sites key their blur and their rounding by their own count, which has every step. So a study with `blur` keeps the first fix and its wait. In other studies, the repeated steps after such a step draw their rounding anew, as any later version does.

@@ -70,3 +70,35 @@ def test_restore_and_resume_say_that_the_study_goes_on_only_if_it_does(mishaps):
     assert "no round starts yet" not in steer("allow-retry same.json")
     assert steer("resume") == "The study goes on.\n"
     wait_for(lambda: mishaps.status()["version"] > 3, "the next version")
+
+
+BUSY_TRAINER = """
+import os, time, wardround
+for task in wardround.connect(samples=10):
+    is_busy = os.path.exists("busy-" + os.environ["SITE"])
+    while is_busy and not task.should_stop:
+        time.sleep(0.05)
+    task.submit({name: array + (0.0625 if is_busy else 0.125) for name, array in task.weights.items()})
+"""
+
+
+def test_a_site_that_is_cut_short_in_a_repeated_step_is_named_and_not_shown(mishaps):
+    mishaps.write("train.py", BUSY_TRAINER)
+    mishaps.begin([*SITES, "d"], quorum=4, expected_training_s=4)
+    mishaps.advance(2)
+    sign = "charter.json --root root --out"
+    mishaps.run(f"study sign-restore {sign} back.json --from-version 1 --at-version 2")
+    mishaps.run(f"study sign-waiver {sign} same.json --at-version 3 --same-sites")
+    mishaps.write("busy-d", "")
+    mishaps.operate("study restore back.json --waiver same.json")
+    goal = mishaps.allow(1)
+
+    def outcome() -> dict | None:
+        status = mishaps.status()
+        return status if status["retry_wait"] or status["version"] == goal else None
+
+    status = wait_for(outcome, "a version or a wait")
+    assert status["version"] == 3
+    assert (status["retry_wait"]["exposed"], status["retry_wait"]["changed_terms"]) == (["d"], "other_work")
+    (mishaps.folder / "busy-d").unlink()
+    mishaps.wait_for_version(goal)

@@ -182,7 +182,7 @@ fn documents() -> Samples {
         Resumed { by },
         RetryAllowed { waiver, by },
         CapAllowed { permit, by },
-        CapLowered { round, weight_cap, weights },
+        CapLowered { round, weight_cap, weights, dealings },
         CapRaised { round, weight_cap, weights },
         CapRestored { round, weight_cap },
         Invited { round, base_version, quorum, sites },

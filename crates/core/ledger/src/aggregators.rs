@@ -67,6 +67,7 @@ pub fn may_pass_through_aggregator(message: &SiteMessage, shares: &ShareCheck, k
             matches!(shares, ShareCheck::Stored { .. }) && verified_key(message, key).is_some()
         }
         SiteMessage::Complain(complaint) => complaint.verify(&key).is_ok(),
+        SiteMessage::NoteWork(note) => note.verify(&key).is_ok(),
         // A withdrawal passes only with a signature beside it.
         SiteMessage::Withdraw(_) | SiteMessage::Reply(_) => false,
     }

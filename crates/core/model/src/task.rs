@@ -64,4 +64,8 @@ pub struct Trained {
     pub sums: Vec<Vec<f64>>,
     /// The new bytes of the task's copied tensors, by name. Without them, their part of `update` has to do.
     pub new_values: BTreeMap<String, Vec<u8>>,
+    /// The trainer had learned that its time was up before it submitted.
+    pub was_cut_short: bool,
+    /// The site did not have the local tensors of the task's very version.
+    pub had_other_tensors: bool,
 }

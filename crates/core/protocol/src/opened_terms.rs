@@ -6,10 +6,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::Digest;
-use wardround_plan::ClippedSites;
+use wardround_plan::{ClippedSites, is_lopsided};
 use wardround_secagg::retry::{OpenedUpdates, Rule, UpdateSums, Updates, WeightHistory};
 
-use crate::{Charter, Risk, capped};
+use crate::{Charter, OtherWork, Risk, capped};
 
 /// The terms of one model's opened sums, in the order of their sets.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -19,6 +19,8 @@ pub struct OpenedTerms {
     pub saved: u32,
     /// How many had been opened when the study last left this model, by a new version or by going back.
     pub left: u32,
+    /// By their indices, the sums in which some site noted something of its training.
+    pub other_work: BTreeMap<u32, OtherWork>,
 }
 
 /// What decided each site's term in one sum, as far as the nodes know it.
@@ -60,6 +62,8 @@ pub struct NextSum<T> {
     /// `None` until the size reports have shown it.
     pub idle: Option<u32>,
     pub training: Training,
+    /// `None` until the sites have trained.
+    pub other_work: Option<OtherWork>,
     /// It makes no version.
     pub is_scoring: bool,
 }
@@ -121,6 +125,29 @@ impl OpenedTerms {
         (then != now || now == Some(ClippedSites::Mixed)) && self.may_train_otherwise(index, next)
     }
 
+    /// The sites whose own training may set their updates apart in the difference of the sum at this index and the `next`.
+    /// `weights` are those of the earlier sum, by enrolment number.
+    ///
+    /// Three such sites of like weights are taken to hide each other. A retry also passes over a site that the lost sum had cut
+    /// short, or a study with one slow site would need the root after every sum that is too coarse.
+    pub fn worked_otherwise(
+        &self,
+        index: u32,
+        weights: &BTreeMap<u32, u32>,
+        next: Option<&OtherWork>,
+    ) -> BTreeSet<u32> {
+        let usual = OtherWork::default();
+        let then = self.other_work.get(&index).unwrap_or(&usual);
+        let differing = || weights.iter().filter(|&(&site, _)| then.may_differ(next, site));
+        if !is_lopsided(differing().map(|(_, &weight)| weight)) {
+            return BTreeSet::new();
+        }
+        differing()
+            .map(|(&site, _)| site)
+            .filter(|&site| index < self.left || then.has_changed(next, site))
+            .collect()
+    }
+
     /// Adds the weighing of updates to the `rule` for these opened `sets`. `number` gives a site's number in the `history`.
     pub fn weigh<T: Ord + Copy>(
         &self,
@@ -142,9 +169,16 @@ impl OpenedTerms {
                         && number(*site).is_some_and(|it| history.has_new_key_since(it, period))
                 };
                 let is_rescaled = self.may_be_rescaled(index as usize, next.training);
-                let altered =
-                    sites.iter().copied().filter(|site| is_rescaled || has_new_blur(site)).collect();
                 let sum = Updates::new(sites.iter().filter_map(weigh).collect(), idle);
+                let by_number =
+                    sum.weights.iter().filter_map(|(&site, &weight)| Some((number(site)?, weight)));
+                let apart = self.worked_otherwise(index, &by_number.collect(), next.other_work.as_ref());
+                let is_apart = |site: &T| number(*site).is_some_and(|it| apart.contains(&it));
+                let altered = sites
+                    .iter()
+                    .copied()
+                    .filter(|site| is_rescaled || has_new_blur(site) || is_apart(site))
+                    .collect();
                 // A sum of zeros that was not saved has led nowhere.
                 if !sum.is_zero() || index + 1 == self.saved && !sum.weights.is_empty() {
                     earlier_step = Some((sites, sum.is_zero()));

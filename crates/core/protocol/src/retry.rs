@@ -58,6 +58,8 @@ pub enum ChangedTerms {
     Unrecorded,
     /// The sites may train otherwise, which would change all updates but those that are clipped.
     Training,
+    /// A site has said that it was cut short, or that it lacked its local tensors.
+    OtherWork,
 }
 
 impl RetryWaiver {
@@ -109,6 +111,11 @@ impl fmt::Display for RetryWait {
                 "Some update may be clipped, and the sites may train otherwise than for an earlier sum on this model, because \
                  the study has gone back or has other [settings]. The two sums could then show a clipped site's update. If \
                  only the settings have changed, the study goes on by itself once they are amended back. "
+            }
+            Some(ChangedTerms::OtherWork) => {
+                "In one attempt at this step, a site's training was cut short by the time box, or began without its local \
+                 tensors. The same sites' sum would differ from the earlier one by that site's update. If it was cut short \
+                 only this time, the study goes on by itself once it finishes in time. "
             }
             Some(ChangedTerms::Unrecorded) => {
                 "An older release opened a sum on this model, and did not record how each site counted in it. So a new sum \

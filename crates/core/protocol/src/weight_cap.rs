@@ -6,6 +6,7 @@
 //!
 //! The cap rises again once the sites that balance the heaviest are back, unless the change itself would show a site.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
@@ -53,6 +54,14 @@ pub enum CapObstacle {
 /// What a site that declared this weight counts for in a sum.
 pub fn capped(weight: u32, cap: Option<u32>) -> u32 {
     cap.map_or(weight, |cap| weight.min(cap))
+}
+
+/// The three sites whose weights decide a lower cap.
+pub fn heaviest_three(weights: &BTreeMap<Name, u32>) -> Vec<&Name> {
+    let mut sites = Vec::from_iter(weights.keys());
+    sites.sort_by_key(|&site| Reverse(weights[site]));
+    sites.truncate(3);
+    sites
 }
 
 impl Charter {

@@ -15,7 +15,7 @@ use crate::Roster;
 impl OpenedSums {
     pub fn rule_of_format_8<'a>(&self, charter: &Charter, roster: &'a Roster) -> Rule<&'a Name> {
         let era = &self.eras[self.newest()];
-        let mut rule = era.rule_for_sets(charter, roster);
+        let mut rule = era.rule_for_sets(false, charter, roster);
         if rule.applies() && charter.forbids_lopsided_sums() {
             let by_name = |weights: &BTreeMap<u32, u32>| {
                 let weight = |site: u32| Some(capped(*weights.get(&site)?, self.weight_cap()));
@@ -26,8 +26,14 @@ impl OpenedSums {
         era.keeping_to(self.kept_sites(charter).filter(|_| self.newest() > 0), rule, roster)
     }
 
-    /// `learned` is how the study would clip its next update.
-    pub fn begin_format_9(&mut self, learned: Clipping, trainer_settings: &str, charter: &Charter) {
+    /// `learned` is how the study would clip its next update, and `is_scored` says that its newest version has been scored.
+    pub fn begin_format_9(
+        &mut self,
+        learned: Clipping,
+        is_scored: bool,
+        trainer_settings: &str,
+        charter: &Charter,
+    ) {
         let last = self.eras.len() - 1;
         let unrecorded = |clipping: Option<Clipping>| OpenedSum::Unrecorded {
             may_be_cut: charter.read_from.is_some() && clipping.is_some_and(|it| it.is_fixed),
@@ -36,7 +42,12 @@ impl OpenedSums {
         self.eras.get_mut(last);
         for era in self.eras.tail_mut(0) {
             let sums = vec![unrecorded(era.clipping); era.opened.len()];
-            *era.terms = OpenedTerms { saved: sums.len() as u32, left: sums.len() as u32, sums };
+            *era.terms = OpenedTerms {
+                saved: sums.len() as u32,
+                left: sums.len() as u32,
+                sums,
+                ..OpenedTerms::default()
+            };
         }
         let has_gone_back = self.newest() < last;
         let era = self.eras.get_mut(last);
@@ -46,6 +57,7 @@ impl OpenedSums {
             charter.limits.clip_norm.applies_to_all() || era.clipping.is_some_and(|it| it.is_fixed);
         let clipped = if may_have_clipped { ClippedSites::Mixed } else { ClippedSites::Nobody };
         let training = Training::new(trainer_settings).clipping(clipped);
+        *era.scored = (is_scored && has_only_scored && !has_gone_back && !era.opened.is_empty()).into();
         era.terms.saved = 0;
         if !has_gone_back {
             era.terms.left = 0;

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
 use wardround_identity::Name;
 use wardround_plan::{ClippedSites, Clipping};
-use wardround_protocol::{Charter, OpenedSum, StepKind, Training};
+use wardround_protocol::{Charter, OpenedSum, OtherWork, StepKind, Training};
 
 use super::{OpenedSums, Outlook};
 use crate::Roster;
@@ -19,6 +20,15 @@ pub(crate) struct ReviewedSum<'a> {
     /// How they were clipped. It is `None` in a scoring round.
     pub clipping: Option<Clipping>,
     pub training: Training,
+    pub other_work: &'a OtherWork,
+}
+
+/// What is known of a sum that was kept closed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct RefusedSum {
+    idle: u32,
+    clipped: Option<ClippedSites>,
+    other_work: Option<OtherWork>,
 }
 
 /// The record of opened sums forbids this one.
@@ -31,11 +41,12 @@ pub(crate) struct Admitted {
     pub clipped_evenly: bool,
 }
 
-impl ReviewedSum<'_> {
-    pub(super) fn outlook(&self) -> Outlook<'static> {
+impl<'a> ReviewedSum<'a> {
+    pub(super) fn outlook(&self) -> Outlook<'a> {
         Outlook {
             idle: Some(self.idle),
             training: self.training,
+            other_work: Some(self.other_work),
             is_scoring: self.clipping.is_none(),
             ..Outlook::default()
         }
@@ -51,7 +62,7 @@ impl OpenedSums {
         roster: &Roster,
     ) -> Result<Admitted, Forbidden> {
         let outlook = sum.outlook();
-        let ReviewedSum { sites, weights, idle, clipping, training } = sum;
+        let ReviewedSum { sites, weights, idle, clipping, training, other_work } = sum;
         let is_clipped_alike = |clipping| {
             let clipping = Clipping { is_fixed: false, ..clipping };
             Clipping { is_fixed: false, ..self.next_clipping(clipping, charter, roster) } == clipping
@@ -60,7 +71,8 @@ impl OpenedSums {
             return Err(Forbidden);
         }
         if !self.rule(outlook, charter, roster).allows(sites) {
-            *self.refused = Some((idle, training.clipped));
+            *self.refused =
+                Some(RefusedSum { idle, clipped: training.clipped, other_work: Some(other_work.clone()) });
             return Err(Forbidden);
         }
         self.note_keys(charter, roster);
@@ -75,6 +87,10 @@ impl OpenedSums {
         };
         let clipped_evenly =
             charter.limits.clip_norm.applies_to_all() && (0..era.terms.sums.len()).any(is_even);
+        if *other_work != OtherWork::default() {
+            let index = era.terms.sums.len() as u32;
+            era.terms.other_work.insert(index, other_work.clone());
+        }
         era.terms.sums.push(OpenedSum::Recorded { period, cap, idle: Some(idle), training });
         // A sum of format 8 has no count. It takes that of the next sum that moves for good, or it would match every later one.
         let count = |sum: &mut OpenedSum| match sum {
@@ -107,18 +123,22 @@ impl OpenedSums {
 
     /// How many sites were idle in the last sum, if the gate has kept it closed. The next is likely to have as many.
     pub fn refused_idle(&self) -> Option<u32> {
-        self.refused.map(|(idle, _)| idle)
+        self.refused.as_ref().map(|sum| sum.idle)
     }
 
     pub fn refused_clipping(&self) -> Option<ClippedSites> {
-        self.refused.and_then(|(_, clipped)| clipped)
+        self.refused.as_ref()?.clipped
+    }
+
+    pub fn refused_work(&self) -> Option<&OtherWork> {
+        self.refused.as_ref()?.other_work.as_ref()
     }
 
     /// A sum had at least so many idle sites, and did not even reach the gate. If the rule limits the choice of sites, it must
     /// allow for them, or the leader would choose the same sites for ever.
     pub fn expect_idle(&mut self, idle: u32, charter: &Charter, roster: &Roster) {
-        if self.protected_sites(charter, roster).is_some_and(|sites| !sites.is_empty()) {
-            *self.refused = Some((idle, None));
+        if self.protected_sites(charter, roster).is_some() {
+            *self.refused = Some(RefusedSum { idle, clipped: None, other_work: None });
         }
     }
 }

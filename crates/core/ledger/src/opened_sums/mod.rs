@@ -17,11 +17,12 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Name, Time};
-use wardround_plan::{ClippedSites, Clipping, Forecast};
+use wardround_plan::{Clipping, Forecast};
 use wardround_protocol::release::Format;
 use wardround_protocol::{Charter, OpenedTerms, RetryWaiver, StepKind};
 use wardround_secagg::retry::SiteSet;
 
+use self::gate::RefusedSum;
 pub(crate) use self::gate::{Admitted, Forbidden, ReviewedSum};
 pub(crate) use self::rule::Outlook;
 use self::weights::Weights;
@@ -41,8 +42,8 @@ pub(crate) struct OpenedSums {
     restored_at: Option<Time>,
     /// The clipping that the study learned for its last era, which may have no opened sum to take it from.
     last_learned: Since9<Clipping>,
-    /// If the last sum was kept closed, how many of its sites were idle, and which were clipped.
-    refused: Since9<Option<(u32, Option<ClippedSites>)>>,
+    /// The last sum, if it was kept closed.
+    refused: Since9<Option<RefusedSum>>,
     /// What a version from the last opened sum would mean.
     last_step: Since9<StepKind>,
 }
@@ -65,6 +66,8 @@ struct Era {
     terms: Since9<OpenedTerms>,
     /// Its saved step was zero, so any later sum on its model belongs to the next era.
     is_still: Since9<bool>,
+    /// How many sums had been opened when its model was last scored, if none of them had updates. They bind no training round.
+    scored: Since9<u32>,
 }
 
 impl OpenedSums {
@@ -159,6 +162,15 @@ impl OpenedSums {
         self.add_version(self.past_still_steps(self.era_number(index)));
         let learned = if format.is_8() { Clipping::default() } else { *self.last_learned };
         Forecast::with_clipping(self.eras[self.newest()].clipping.unwrap_or(learned))
+    }
+
+    /// A scoring round has ended. A training round's figures could be subtracted from its own, but those are then
+    /// [hidden](crate::figures_apart), so that round need not wait.
+    pub fn note_scored(&mut self, format: Format) {
+        let era = self.newest_era();
+        if !format.is_8() && era.scorings as usize == era.opened.len() {
+            *era.scored = era.scorings;
+        }
     }
 
     /// The newest model has been listed again, under a new number.
@@ -274,6 +286,7 @@ impl From<import::OpenedSums> for OpenedSums {
             scorings: 0,
             terms: Since9::default(),
             is_still: Since9::default(),
+            scored: Since9::default(),
         };
         let setbacks =
             lineage.into_iter().enumerate().map(|(index, era)| index.wrapping_sub(era as usize)).collect();

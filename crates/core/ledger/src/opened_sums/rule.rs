@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use wardround_identity::Name;
-use wardround_protocol::{ChangedTerms, Charter, NextSum, OpenedSum, Training};
+use wardround_protocol::{ChangedTerms, Charter, NextSum, OpenedSum, OtherWork, Training};
 use wardround_secagg::retry::{Rule, SiteSet};
 
 use super::{Era, OpenedSums};
@@ -17,6 +17,7 @@ pub(crate) struct Outlook<'a> {
     /// How many of its sites do not move. With `None`, the rule allows each set that some count could make safe.
     pub idle: Option<u32>,
     pub training: Training,
+    pub other_work: Option<&'a OtherWork>,
     pub is_scoring: bool,
 }
 
@@ -38,7 +39,9 @@ impl OpenedSums {
         let first = self.past_still_steps(self.era_number(index));
         let outlook = Outlook { training, ..Outlook::default() };
         let eras = self.eras.distinct(first..first.saturating_add(steps)).filter(|era| !*era.is_still);
-        eras.map(move |era| self.weigh(era, era.rule_for_sets(charter, roster), outlook, charter, roster))
+        eras.map(move |era| {
+            self.weigh(era, era.rule_for_sets(outlook.is_scoring, charter, roster), outlook, charter, roster)
+        })
     }
 
     /// The sites that the rule for the newest version protects. It is `None` if the rule allows every sum.
@@ -72,6 +75,8 @@ impl OpenedSums {
             && rule.has_changed_sites(sites)
         {
             Some(ChangedTerms::Training)
+        } else if self.has_other_work_in_the_way() && rule.has_changed_sites(sites) {
+            Some(ChangedTerms::OtherWork)
         } else if self.refused_idle().is_some()
             || terms.sums[..terms.left as usize].iter().any(had_idle_sites)
         {
@@ -79,6 +84,15 @@ impl OpenedSums {
         } else {
             rule.has_changed_sites(sites).then_some(ChangedTerms::Weights)
         }
+    }
+
+    fn has_other_work_in_the_way(&self) -> bool {
+        let era = &self.eras[self.newest()];
+        (0..).zip(&era.opened).any(|(index, sites)| {
+            let mut weights = self.weights.dealt.clone();
+            weights.retain(|&site, _| sites.contains(site));
+            !era.terms.worked_otherwise(index, &weights, self.refused_work()).is_empty()
+        })
     }
 
     fn rule_in<'a>(
@@ -89,7 +103,8 @@ impl OpenedSums {
         roster: &'a Roster,
     ) -> Rule<&'a Name> {
         let era = &self.eras[number];
-        let rule = self.weigh(era, era.rule_for_sets(charter, roster), outlook, charter, roster);
+        let rule =
+            self.weigh(era, era.rule_for_sets(outlook.is_scoring, charter, roster), outlook, charter, roster);
         era.keeping_to(self.kept_sites(charter), rule, roster)
     }
 
@@ -97,7 +112,7 @@ impl OpenedSums {
         &self,
         era: &Era,
         rule: Rule<&'a Name>,
-        Outlook { weights, idle, training, is_scoring }: Outlook,
+        Outlook { weights, idle, training, other_work, is_scoring }: Outlook,
         charter: &Charter,
         roster: &'a Roster,
     ) -> Rule<&'a Name> {
@@ -109,21 +124,34 @@ impl OpenedSums {
         let weights: BTreeMap<_, _> =
             roster.sites().filter_map(|(name, site)| Some((name, next_weight(site.number)?))).collect();
         let history = (&*self.weights.history, |site| Some(roster.get(site)?.number));
-        let next = NextSum { weights, cap: self.weight_cap_in(era), idle, training, is_scoring };
+        let next = NextSum {
+            weights,
+            cap: self.weight_cap_in(era),
+            idle,
+            training,
+            other_work: other_work.cloned(),
+            is_scoring,
+        };
         era.terms.weigh(rule, era.opened.iter().map(|set| names(set, roster)), history, next, charter)
     }
 }
 
 impl Era {
     /// The part of the rule that goes by the sets alone.
-    pub(super) fn rule_for_sets<'a>(&self, charter: &Charter, roster: &'a Roster) -> Rule<&'a Name> {
-        if self.opened.is_empty() {
+    pub(super) fn rule_for_sets<'a>(
+        &self,
+        is_scoring: bool,
+        charter: &Charter,
+        roster: &'a Roster,
+    ) -> Rule<&'a Name> {
+        let first = if is_scoring { 0 } else { *self.scored as usize };
+        if self.opened.len() == first {
             return Rule::new([], BTreeSet::new());
         }
         let names = |set| names(set, roster);
         let shown = roster.sites().map(|(name, _)| name).filter(|&name| charter.shown_sites.contains(name));
-        Rule::new(self.opened.iter().map(names), names(&self.exempt))
-            .after_saving(self.outdated as usize)
+        Rule::new(self.opened[first..].iter().map(names), names(&self.exempt))
+            .after_saving((self.outdated as usize).saturating_sub(first))
             .showing(shown)
     }
 

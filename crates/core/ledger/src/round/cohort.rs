@@ -8,7 +8,8 @@ use wardround_identity::{Digest, Name, Signed};
 use wardround_merkle::Tree;
 use wardround_plan::Plan;
 use wardround_protocol::{
-    CapPermit, Cohort, Context, Event, Exhibit, Graph, Holding, Invitation, Member, Placed, Placement,
+    CapPermit, Cohort, Context, Dealing, Event, Exhibit, Graph, Holding, Invitation, Member, Placed,
+    Placement,
 };
 use wardround_secagg::{Delivery, HolderIndex, ListIndex, Ring, RingIndex};
 
@@ -77,6 +78,12 @@ impl Round {
     /// The declared weights of the cohort that would be formed now.
     pub(crate) fn dealers_weights(&self) -> BTreeMap<Name, u32> {
         self.staying_dealers().map(|member| (member.site().clone(), member.dealing.body.weight)).collect()
+    }
+
+    /// What these sites have dealt. The list is empty once the set-up has ended.
+    pub(crate) fn dealings_of(&self, sites: &[&Name]) -> Vec<Signed<Dealing>> {
+        let members = self.staying_dealers().filter(|member| sites.contains(&member.site()));
+        members.map(|member| member.dealing.clone()).collect()
     }
 
     /// The declared weights of the sites whose uploads stand.

@@ -25,7 +25,10 @@ pub fn verified_key(message: &SiteMessage, key: PublicKey) -> Option<PublicKey> 
         }
         SiteMessage::Release(release) => release.verify(&key).is_ok(),
         SiteMessage::LockedRelease(release) => release.verify(&key).is_ok(),
-        SiteMessage::Withdraw(_) | SiteMessage::Reply(_) | SiteMessage::Complain(_) => false,
+        SiteMessage::Withdraw(_)
+        | SiteMessage::Reply(_)
+        | SiteMessage::Complain(_)
+        | SiteMessage::NoteWork(_) => false,
     };
     holds.then_some(key)
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use wardround_identity::Name;
 use wardround_plan::{ClippedSites, Clipping, Forecast};
 use wardround_protocol::release::Format;
-use wardround_protocol::{AbortReason, Event, Training};
+use wardround_protocol::{AbortReason, Event, Training, heaviest_three};
 use wardround_secagg::retry::Rule;
 
 use super::Study;
@@ -18,7 +18,10 @@ impl Study {
     /// The retry rule for the newest version, if the sites do as they did in the last attempt.
     pub(crate) fn retry_rule<'a>(&self, roster: &'a Roster) -> Rule<&'a Name> {
         let (idle, training) = (self.opened_sums.refused_idle(), self.expected_training());
-        self.rule_with(Outlook { idle, training, ..Outlook::default() }, roster)
+        self.rule_with(
+            Outlook { idle, training, other_work: self.opened_sums.refused_work(), ..Outlook::default() },
+            roster,
+        )
     }
 
     /// Whether the cap has fallen in vain so often for the site with this number that this version should do without it.
@@ -114,7 +117,15 @@ impl Study {
             && self.opened_sums.check_cap(weight_cap, self.newest().number, charter, shared.roster).is_ok()
         {
             self.opened_sums.lower_cap(weight_cap);
-            shared.audit.record(Event::CapLowered { round: self.rounds.last(), weight_cap, weights });
+            let round = self.round().filter(|_| !shared.audit.format.is_8());
+            let dealings = round.into_iter().flat_map(|round| round.dealings_of(&heaviest_three(&weights)));
+            let dealings = dealings.map(Into::into).collect();
+            shared.audit.record(Event::CapLowered {
+                round: self.rounds.last(),
+                weight_cap,
+                weights,
+                dealings,
+            });
         }
     }
 
@@ -138,7 +149,8 @@ impl Study {
         let idle = if is_scoring { sites.len() as u32 } else { idle_sites };
         let cohort = round.weights(&round.invited, shared.roster);
         let training = training.clipping(if is_fixed { ClippedSites::Mixed } else { clipped });
-        let sum = ReviewedSum { sites: &sites, weights, idle, clipping, training };
+        let other_work = &round.other_work(&sites, shared.roster);
+        let sum = ReviewedSum { sites: &sites, weights, idle, clipping, training, other_work };
         if self.opened_sums.restore_cap(&sum, &cohort, &self.charter.body, shared.roster) {
             shared.audit.record(Event::CapRestored { round: number, weight_cap: self.weight_cap() });
             return self.abort(number, AbortReason::RetryRule, shared);

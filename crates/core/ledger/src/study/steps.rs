@@ -317,6 +317,7 @@ impl Study {
         let (round, version) = (self.rounds.last(), self.newest().number);
         shared.audit.record(Event::Scored { round, version, sites: sites.clone(), metrics: metrics.clone() });
         let evaluation = Evaluation { version, metrics, sites: &sites };
+        self.opened_sums.note_scored(shared.audit.format);
         self.scores.note_scoring_round(evaluation, &self.charter.body, shared.audit.format);
         self.between_rounds(shared.audit);
         self.after_round(shared)

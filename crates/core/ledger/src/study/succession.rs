@@ -45,7 +45,13 @@ impl Study {
             self.scores.renew_patience();
         }
         let trainer_settings = self.settings().trainer_settings.clone();
-        self.opened_sums.begin_format_9(self.calibration.clipping(), &trainer_settings, &self.charter.body);
+        let is_scored = self.scores.has_scored(self.newest().number);
+        self.opened_sums.begin_format_9(
+            self.calibration.clipping(),
+            is_scored,
+            &trainer_settings,
+            &self.charter.body,
+        );
         self.opened_sums.note_keys(&self.charter.body, shared.roster);
     }
 

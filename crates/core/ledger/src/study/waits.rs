@@ -77,6 +77,10 @@ impl Study {
             .unwrap_or_default();
         ready.retain(|site| !failing.contains(site));
         let exposed = rule.exemptions_needed(&ready, quorum, self.settings().invite as usize);
+        // Too few sites move, and no waiver would change that.
+        if exposed.is_empty() && failing.is_empty() && self.opened_sums.refused_idle().is_some() {
+            return None;
+        }
         Some(RetryWait::Sites {
             missing,
             failing: failing.into_iter().cloned().collect(),

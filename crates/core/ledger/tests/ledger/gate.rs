@@ -227,6 +227,38 @@ fn a_waiver_for_the_way_back_ends_before_a_model_that_was_only_scored() {
     assert!(!saves(&mut rig, &[60; 5], 0..4) && saves(&mut rig, &[60; 5], 0..5));
 }
 
+#[test]
+fn a_study_that_goes_on_after_its_scoring_round_need_not_have_that_rounds_sites_or_weights() {
+    for (weights, counted) in [([60, 60, 60, 60, 61], 5), ([60; 5], 4), ([100, 2, 2, 2, 2], 5)] {
+        for signed in [Rig::signed, Rig::signed_in_format_8] {
+            let mut rig = signed(5, 4, |charter: &mut Charter| charter.scores_last = true);
+            set_rounds(&mut rig, 1);
+            assert!(saves(&mut rig, &[60; 5], 0..5));
+            deal(&mut rig, &[60; 5]);
+            rig.seal_with(0..5);
+            rig.play_until(Stage::Unmask);
+            rig.send_releases(0..5).order(Decision::Score(None));
+            rig.upgrade();
+            set_rounds(&mut rig, 9);
+            assert_eq!(wait(&rig, 0..counted as u32), None);
+            assert!(saves(&mut rig, &weights, 0..counted));
+            assert_eq!(flaw_in_the_log(&mut rig), None);
+        }
+    }
+}
+
+#[test]
+fn status_names_the_newcomer_that_a_retry_needs_once_too_few_of_the_waived_sites_move() {
+    let mut rig = long_study(5, 4, |_| {});
+    lose_a_sum(&mut rig, &[60; 5], 0..4);
+    rig.steer(Steering::AllowRetry(rig.waiver(&[0, 1, 2, 3])));
+    rig.updates = [(0, 0.0), (1, 0.0)].into();
+    assert!(!saves(&mut rig, &[60; 5], 0..4));
+    assert_eq!(asked_for(&rig, 0..5).0, names(&[4]));
+    rig.steer(Steering::AllowRetry(rig.waiver(&[4])));
+    assert!(saves(&mut rig, &[60; 5], 0..5));
+}
+
 /// Any two of the sums differ by enough. But the first less the other two leaves the last three sites.
 #[test]
 fn three_sums_may_not_combine_into_one_that_a_site_dominates() {

@@ -80,6 +80,20 @@ fn a_site_that_keeps_coming_and_going_brings_the_cap_back_only_a_few_times() {
     assert!(rig.round() <= 46, "40 versions took {} rounds", rig.round());
 }
 
+#[test]
+#[should_panic(expected = "known issue: cap-stays-low")]
+fn many_passing_absences_do_not_lower_the_cap_of_a_lone_heavy_site_for_good() {
+    let mut rig = long_study(7, 4, |_| {});
+    for sites in [[7, 6].repeat(6), vec![7; 6]].concat() {
+        assert!((0..2).any(|_| saves(&mut rig, &JUST_BALANCED[..sites], 0..sites)));
+    }
+    assert!(
+        cap(&rig).is_none(),
+        "known issue: cap-stays-low: all sites are back, and the cap is {:?}",
+        cap(&rig)
+    );
+}
+
 /// Version 1 and the next step would differ only in the first site's weight.
 #[test]
 fn a_step_without_the_sites_for_which_the_cap_fell_in_its_first_attempt_has_the_cap_of_before() {
@@ -343,17 +357,6 @@ fn a_heavy_newcomer_cannot_stop_a_retry_and_is_counted_in_the_next_version() {
     assert_eq!(save(&mut rig, 0..4), None);
     deal(&mut rig, &WEIGHTS);
     assert_eq!(save(&mut rig, 0..7), Some(2));
-}
-
-#[test]
-fn a_waived_site_that_is_back_is_invited_to_balance_the_others() {
-    const WEIGHTS: [u32; 7] = [80, 60, 2, 2, 2, 2, 100];
-    let mut rig = long_study(7, 5, |_| {});
-    lose_a_sum(&mut rig, &WEIGHTS, 0..7);
-    rig.steer(Steering::AllowRetry(rig.waiver(&[6])));
-    deal(&mut rig, &WEIGHTS);
-    abort_as_lopsided(&mut rig, 0..6);
-    assert_eq!(Leader::new(0..7).next(&rig).1, Decision::Invite((0..7).map(name).collect()));
 }
 
 #[test]

@@ -3,13 +3,16 @@
 use wardround_fixtures::CurrentStudy;
 use wardround_ledger::{Decision, Outcome};
 use wardround_plan::ClipNorm;
-use wardround_protocol::{Range, Settings, Steering};
+use wardround_protocol::{
+    AbortReason, ChangedTerms, Range, RetryWait, Settings, SiteMessage, Steering, WorkNote,
+};
 
-use crate::gate::{flaw_in_the_log, long_study, lose_a_sum, saves};
-use crate::retries::{restore, wait};
+use crate::gate::{deal, flaw_in_the_log, long_study, lose_a_sum, saves};
+use crate::retries::{restore, seals, wait};
 use crate::rig::*;
 
 const WEIGHTS: [u32; 12] = [90, 60, 45, 40, 30, 25, 20, 20, 15, 12, 10, 10];
+const CUT_SHORT: bool = true;
 const FIXED: ClipNorm = ClipNorm::Fixed(0.1);
 const BELOW_ALL: ClipNorm = ClipNorm::Fixed(1e-5);
 /// It is in the size class of the usual update, so the reports do not show who is clipped.
@@ -93,6 +96,94 @@ fn a_study_with_sites_to_spare_goes_on_by_itself_under_other_settings() {
     set_rate(&mut rig, 0.05);
     assert_eq!(wait(&rig, 0..12), None);
     assert!(!saves(&mut rig, &WEIGHTS, 0..12) && saves(&mut rig, &WEIGHTS, 0..9));
+}
+
+#[test]
+fn a_site_that_is_cut_short_in_either_pass_is_not_shown_under_the_waiver_for_the_same_sites() {
+    for sites in [3, 5, 12] {
+        for (first, then) in [(&[1][..], &[][..]), (&[], &[1]), (&[1], &[1])] {
+            let mut rig = at_version_1(sites, sites, ClipNorm::Outliers);
+            assert!(opens_with_notes(&mut rig, sites, first, CUT_SHORT));
+            go_back_over_the_opened_sum(&mut rig);
+            assert!(!opens_with_notes(&mut rig, sites, then, CUT_SHORT));
+            let Some(RetryWait::Sites { exposed, changed_terms, .. }) = wait(&rig, 0..sites as u32) else {
+                panic!("no wait")
+            };
+            assert!(exposed.contains(&name(1)) && (sites == 3 || exposed.len() == 1), "{exposed:?}");
+            assert_eq!(changed_terms, Some(ChangedTerms::OtherWork));
+            rig.steer(Steering::AllowRetry(rig.waiver(&[1])));
+            assert!(opens_with_notes(&mut rig, sites, then, CUT_SHORT));
+            assert_eq!(flaw_in_the_log(&mut rig), None);
+        }
+    }
+}
+
+#[test]
+fn a_retry_in_which_one_site_is_cut_short_stays_closed_until_that_site_finishes_in_time() {
+    let mut rig = at_version_1(5, 5, ClipNorm::Outliers);
+    lose_a_sum(&mut rig, &WEIGHTS[..5], 0..5);
+    assert!(!opens_with_notes(&mut rig, 5, &[1], CUT_SHORT));
+    assert!(matches!(Leader::new(0..5).next(&rig).1, Decision::Invite(_)));
+    assert!(saves(&mut rig, &WEIGHTS[..5], 0..5));
+}
+
+#[test]
+fn a_site_that_is_always_cut_short_does_not_hold_up_the_retry_of_a_lost_sum() {
+    let mut rig = at_version_1(5, 5, ClipNorm::Outliers);
+    assert!(opens_with_notes(&mut rig, 5, &[1], CUT_SHORT));
+    rig.order(Decision::Abort(AbortReason::TooFewShares));
+    assert!(opens_with_notes(&mut rig, 5, &[1], CUT_SHORT));
+}
+
+#[test]
+#[should_panic(expected = "known issue: one-site-trains-otherwise")]
+fn a_site_that_was_cut_short_in_a_lost_sum_is_not_shown_by_the_retry() {
+    let mut rig = at_version_1(5, 5, ClipNorm::Outliers);
+    assert!(opens_with_notes(&mut rig, 5, &[1], CUT_SHORT));
+    rig.order(Decision::Abort(AbortReason::TooFewShares));
+    let is_opened = opens_with_notes(&mut rig, 5, &[], CUT_SHORT);
+    assert!(!is_opened, "known issue: one-site-trains-otherwise: the sums differ by the rest of one update");
+}
+
+#[test]
+fn sites_that_all_train_until_their_time_is_up_repeat_a_step_under_the_waiver_for_the_same_sites() {
+    for sites in [3, 5, 12] {
+        let (mut rig, all) = (at_version_1(sites, sites, ClipNorm::Outliers), Vec::from_iter(0..sites));
+        assert!(opens_with_notes(&mut rig, sites, &all, CUT_SHORT));
+        go_back_over_the_opened_sum(&mut rig);
+        assert!(opens_with_notes(&mut rig, sites, &all, CUT_SHORT));
+    }
+}
+
+#[test]
+fn a_site_must_have_its_local_tensors_in_both_passes_or_in_neither() {
+    for (first, then) in [(&[1][..], &[][..]), (&[], &[1]), (&[1], &[1])] {
+        let mut rig = at_version_1(5, 5, ClipNorm::Outliers);
+        assert!(opens_with_notes(&mut rig, 5, first, !CUT_SHORT));
+        go_back_over_the_opened_sum(&mut rig);
+        assert_eq!(opens_with_notes(&mut rig, 5, then, !CUT_SHORT), first == then);
+    }
+}
+
+/// Whether the sum of so many `sites` is opened, if those `noting` say that they were cut short, or else lacked their tensors.
+fn opens_with_notes(rig: &mut Rig, sites: usize, noting: &[usize], was_cut_short: bool) -> bool {
+    deal(rig, &WEIGHTS[..sites]);
+    let note =
+        WorkNote { study: rig.study(), round: rig.round(), was_cut_short, had_other_tensors: !was_cut_short };
+    for &site in noting {
+        assert_eq!(rig.send(site, SiteMessage::NoteWork(key(site).sign(note.clone()))), Outcome::Done);
+    }
+    if !seals(rig, 0..sites) {
+        rig.order(Decision::Abort(AbortReason::RetryRule));
+        return false;
+    }
+    rig.review().is_ok()
+}
+
+fn go_back_over_the_opened_sum(rig: &mut Rig) {
+    assert!(matches!(rig.save_opened_sum(), Decision::Save(_)));
+    restore(rig, 1);
+    rig.steer(Steering::AllowRetry(rig.waiver(&[])));
 }
 
 fn at_version_1(sites: usize, quorum: usize, clip_norm: ClipNorm) -> Rig {

@@ -69,7 +69,7 @@ impl<T: Ord + Copy> Rule<T> {
         let heaviest = weights.pop()?;
         weights.truncate(weights.len().checked_sub(idle as usize)?);
         weights.push(heaviest);
-        self.is_weighed().then_some(weights)
+        Some(weights)
     }
 
     fn is_weighed(&self) -> bool {

@@ -13,7 +13,7 @@ use wardround_identity::Digest;
 use wardround_model::{Base, Reporter, Trained};
 use wardround_proofs::{Prover, Statement};
 use wardround_protocol::{
-    Obligation, Placed, Placement, SiteMessage, Upload, UploadFormat, Withdrawal, WithdrawalCause,
+    Obligation, Placed, Placement, SiteMessage, Upload, UploadFormat, Withdrawal, WithdrawalCause, WorkNote,
 };
 
 use crate::case::Case;
@@ -120,6 +120,18 @@ impl Round {
             }
             fitting => fitting,
         };
+        if let Contents::Plain(Trained { was_cut_short, had_other_tensors, .. }) = contents
+            && (was_cut_short || had_other_tensors)
+            && !self.invited.invitation().is_scoring
+        {
+            let note = WorkNote {
+                study: self.invited.study(),
+                round: self.number(),
+                was_cut_short,
+                had_other_tensors,
+            };
+            turn.send(SiteMessage::NoteWork(turn.me.key.sign(note)));
+        }
         *turn.layout = Some(base.layout().clone());
         self.update.state = State::Trained(base, contents);
         self.proceed(turn)

@@ -475,6 +475,7 @@ impl Sent {
             SiteMessage::Release(release) => drop(self.releases.insert((site, release.body.secret), release)),
             SiteMessage::Withdraw(_) | SiteMessage::Reply(_) | SiteMessage::LockedRelease(_) => {}
             SiteMessage::Complain(complaint) => self.complaints.push(complaint),
+            SiteMessage::NoteWork(_) => {}
         }
     }
 }

@@ -189,6 +189,8 @@ pub enum Flaw {
     LopsidedSum(u64),
     #[error("{0} has two different weights in one round")]
     TwoWeights(Name),
+    #[error("the cap falls for a weight that {0} has not signed")]
+    UnsignedWeight(Name),
     #[error("the round's weights do not call for this cap")]
     NeedlessCap,
     #[error("the root did not sign for this cap on weights")]

@@ -90,6 +90,10 @@ impl Round {
         ensure(weights.len() >= self.quorum as usize, Flaw::NeedlessCap)
     }
 
+    pub fn is_forming(&self) -> bool {
+        self.phase == Phase::Forming
+    }
+
     pub fn excuse(&mut self, site: &Name) {
         self.excused.extend(self.standing.get(site).cloned());
     }

@@ -9,8 +9,8 @@ use wardround_plan::RepeatCause;
 use wardround_protocol::numbering::{step_of, version_after_restore};
 use wardround_protocol::release::Format;
 use wardround_protocol::{
-    AbortReason, CapPermit, Charter, Conviction, Event, Line, Panel, Patience, PrivacySpent, Ranked,
-    Restoration, Retention, RetryWaiver, Settings, Upload,
+    AbortReason, CapPermit, Charter, Conviction, Dealing, Event, Line, Packed, Panel, Patience, PrivacySpent,
+    Ranked, Restoration, Retention, RetryWaiver, Settings, Upload, heaviest_three,
 };
 
 use super::flaw::{Flaw, ensure};
@@ -194,7 +194,10 @@ impl Study {
             Event::Deleted { from, before } => {
                 ensure(self.may_delete(from, before, format), Flaw::UnsignedDeletion)?
             }
-            Event::CapLowered { round, weight_cap, weights } => {
+            Event::CapLowered { round, weight_cap, weights, dealings } => {
+                if self.round(round)?.is_forming() && !format.is_8() {
+                    self.check_dealings(round, &weights, &dealings, roster)?;
+                }
                 let (charter, cap) = (self.charter.clone(), self.retries.weight_cap());
                 self.round(round)?.weigh_for_cap(&weights, |sealed| charter.lopsided_among(cap, sealed))?;
                 ensure(self.needed_cap(&weights) == Some(weight_cap), Flaw::NeedlessCap)?;
@@ -352,6 +355,27 @@ impl Study {
         self.last_quorum = settings.quorum;
         self.retries.amend(&settings.trainer_settings);
         Ok(())
+    }
+
+    /// A site may have been revoked, or have got a new key, since it dealt.
+    fn check_dealings(
+        &self,
+        round: u64,
+        weights: &BTreeMap<Name, u32>,
+        dealings: &[Packed<Signed<Dealing>>],
+        roster: &Roster,
+    ) -> Result<(), Flaw> {
+        heaviest_three(weights).into_iter().try_for_each(|site| {
+            let is_its_own = |Packed(signed): &Packed<Signed<Dealing>>| {
+                let (dealing, key) = (&signed.body, signed.body.signer);
+                (dealing.study, dealing.round, &dealing.site, dealing.weight)
+                    == (self.digest, round, site, weights[site])
+                    && (roster.key_of(site) == Some(key)
+                        || roster.was_retired_since(&key, self.rounds[&round]))
+                    && signed.verify(&key).is_ok()
+            };
+            ensure(dealings.iter().any(is_its_own), Flaw::UnsignedWeight(site.clone()))
+        })
     }
 
     fn restore(

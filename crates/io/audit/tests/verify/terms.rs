@@ -71,8 +71,7 @@ fn the_cap_may_rise_only_if_the_two_caps_sums_differ_by_three_balanced_sites() {
     let flaw_with = |weights: [u32; 5]| {
         let mut story = started_story();
         story.add("invite", invited(1, 0, 3));
-        let lopsided = names("a b c").into_iter().zip([900, 900, 100]).collect();
-        story.add("lower", Event::CapLowered { round: 1, weight_cap: 100, weights: lopsided });
+        story.add("lower", cap_lowered(charter().digest(), 1, 100, "a b c", &[900, 900, 100]));
         story.add("abort", Event::Aborted { round: 1, reason: AbortReason::Operator });
         story.add("invite", invited(2, 0, 3));
         let weights = names("a b c d e").into_iter().zip(weights).collect();

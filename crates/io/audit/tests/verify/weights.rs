@@ -32,16 +32,15 @@ fn a_cap_for_a_weight_that_the_site_did_not_declare_is_rejected() {
     assert_eq!(story.flaw(), Some(Flaw::TwoWeights(name("a"))));
 }
 
-/// Site d never uploads, so no other line has its weight, and its signed dealing is not in the log.
+/// Site d never uploads, so no other line has its weight.
 #[test]
-#[should_panic(expected = "known issue: cap-weights-unproven")]
 fn a_cap_for_the_invented_weight_of_an_absent_site_is_rejected() {
     let mut story = lowered(Story::new(), 100, 100);
     let position = story.position("3 cohort") - 1;
     let Step::Record(event) = &mut story.events[position].1 else { unreachable!() };
     let Event::CapLowered { weights, .. } = &mut **event else { unreachable!() };
     weights.insert(name("d"), 5000);
-    assert!(story.flaw().is_some(), "known issue: cap-weights-unproven: the log verifies");
+    assert_eq!(story.flaw(), Some(Flaw::UnsignedWeight(name("d"))));
 }
 
 #[test]
@@ -56,6 +55,7 @@ fn a_cap_needs_the_roots_signature_in_the_charter_or_in_a_permit() {
         let (mut story, charter) =
             (lowered(Story::new(), 1800, 100), Charter { least_weight_cap, ..charter() });
         let permit = CapPermit { study: charter.digest(), least_weight_cap: 100 };
+        *story.event("new") = cap_lowered(charter.digest(), 3, 100, "a b c e", &[1800, 100, 100, 100]);
         story.start_under(charter);
         assert_eq!(story.flaw(), Some(Flaw::UnsignedCap));
         let flaw_with = |permit| {
@@ -74,8 +74,10 @@ fn a_cap_needs_the_roots_signature_in_the_charter_or_in_a_permit() {
 
 /// In round 3, site a declares `weight` beside three sites of 100, and the cap is lowered.
 fn lowered(mut story: Story, weight: u32, cap: u32) -> Story {
-    let weights = names("a b c e").into_iter().zip([weight, 100, 100, 100]).collect();
-    story.insert_before("3 cohort", Event::CapLowered { round: 3, weight_cap: cap, weights });
+    story.insert_before(
+        "3 cohort",
+        cap_lowered(charter().digest(), 3, cap, "a b c e", &[weight, 100, 100, 100]),
+    );
     set_weight_of_a(&mut story, weight);
     let Event::Saved { weight_cap, .. } = story.event("3 save") else { unreachable!() };
     *weight_cap = Some(cap);

@@ -41,9 +41,27 @@ const USUAL_UPDATE: f32 = 1e-4;
 
 #[test]
 fn no_history_lets_a_reader_solve_for_a_site_that_no_waiver_names() {
-    let count = count_or(60);
+    attack_all(count_or(60), |seed| History::play(seed, false));
+}
+
+#[test]
+fn nor_does_one_under_a_fixed_norm_in_which_going_back_changes_the_learning_rate() {
+    attack_all(count_or(30), |seed| {
+        let history =
+            History::new(seed, false, |charter, _| charter.limits.clip_norm = ClipNorm::Fixed(0.01));
+        History { rate_after_going_back: 0.5, ..history }.played()
+    });
+}
+
+/// It comes back to a lost sum after two restores, when another site is the idle one.
+#[test]
+fn nor_does_the_one_history_of_ten_thousand_that_once_did() {
+    assert_eq!(History::play(6344, false).leak, None);
+}
+
+fn attack_all(count: u64, play: impl Fn(u64) -> History + Send + Sync) {
     let seeds = operator::traced_seed().map_or(0..count, |seed| seed..seed + 1);
-    let histories: Vec<_> = seeds.into_par_iter().map(|seed| History::play(seed, false)).collect();
+    let histories: Vec<_> = seeds.into_par_iter().map(play).collect();
     for sites in SIZES {
         let of_size = || histories.iter().filter(|it| it.weights.len() == sites);
         let total = |count: fn(&History) -> usize| of_size().map(count).sum::<usize>();
@@ -126,6 +144,9 @@ struct History {
     seed: u64,
     weights: Vec<u32>,
     quorum: usize,
+    /// What all updates but an outlier's are multiplied by, and what going back multiplies that by.
+    rate: f32,
+    rate_after_going_back: f32,
     idle: BTreeSet<usize>,
     /// Whether a site has stopped or begun to move since the last version. Two that swap within a step would go unnoticed.
     has_switched: bool,
@@ -146,14 +167,17 @@ struct History {
 
 impl History {
     fn play(seed: u64, in_format_8: bool) -> Self {
-        let mut history = Self::new(seed, in_format_8, |_, _| {});
-        set_rounds(&mut history.rig, 999);
+        Self::new(seed, in_format_8, |_, _| {}).played()
+    }
+
+    fn played(mut self) -> Self {
+        set_rounds(&mut self.rig, 999);
         for _ in 0..ROUNDS {
-            history.let_sites_change();
-            history.go_back_now_and_then();
-            history.play_a_round();
+            self.let_sites_change();
+            self.go_back_now_and_then();
+            self.play_a_round();
         }
-        history
+        self
     }
 
     /// `edit` also takes the number of sites.
@@ -173,6 +197,8 @@ impl History {
             rng,
             seed,
             quorum,
+            rate: 1.0,
+            rate_after_going_back: 1.0,
             idle: BTreeSet::new(),
             has_switched: false,
             eras: vec![0],
@@ -227,6 +253,7 @@ impl History {
             let to = self.rng.random_range(0..self.eras.len());
             restore(&mut self.rig, to as u64);
             self.eras.push(self.eras[to]);
+            self.rate *= self.rate_after_going_back;
         }
     }
 
@@ -254,7 +281,7 @@ impl History {
         self.sign_what_status_asks_for(sites - absent);
         // A site's records, and so its update, go by the model alone.
         let of_model = &mut StdRng::seed_from_u64(self.seed << 16 | era as u64);
-        self.rig.update = USUAL_UPDATE * of_model.random_range(1.0..8.0);
+        self.rig.update = self.rate * USUAL_UPDATE * of_model.random_range(1.0..8.0);
         self.rig.updates = of_model
             .random_ratio(1, 3)
             .then(|| (of_model.random_range(0..self.weights.len()), 0.5))

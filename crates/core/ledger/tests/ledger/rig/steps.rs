@@ -214,7 +214,7 @@ impl Rig {
     }
 
     /// Plays the rest of a round whose sum is opened, and returns the decision that ended it.
-    fn save_opened_sum(&mut self) -> Decision {
+    pub fn save_opened_sum(&mut self) -> Decision {
         self.holders().into_iter().for_each(|site| _ = self.send_releases(site..site + 1));
         let save = |it: Unmasked| Decision::Save(edited(it.new, |it| it.storing_nodes = boot_ids(&[0, 1])));
         let decision = self.unmask(&self.masked_sum()).map_or_else(|end| end, save);

@@ -1,0 +1,35 @@
+//! The sites' notes that they have trained otherwise than usual, which the gate for opened sums goes by.
+
+use wardround_identity::{Membership, Name, Signed};
+use wardround_protocol::{OtherWork, Refusal, WorkNote};
+
+use super::Round;
+use crate::audit::Audit;
+use crate::{Outcome, Roster};
+
+impl Round {
+    pub(crate) fn other_work(&self, sites: &[Name], roster: &Roster) -> OtherWork {
+        let noting = |is_noted: fn(&WorkNote) -> bool| {
+            let sites = sites.iter().filter(|site| self.work_notes.get(*site).is_some_and(is_noted));
+            sites.filter_map(|site| Some(roster.get(site)?.number)).collect()
+        };
+        OtherWork {
+            cut_short: noting(|it| it.was_cut_short),
+            other_tensors: noting(|it| it.had_other_tensors),
+        }
+    }
+
+    pub(super) fn take_work_note(
+        &mut self,
+        sender: &Signed<Membership>,
+        note: Signed<WorkNote>,
+        audit: &Audit,
+    ) -> Result<Outcome, Refusal> {
+        note.verify(&sender.body.key).or(Err(Refusal::BadSignature))?;
+        if audit.format.is_8() || self.work_notes.contains_key(&sender.body.name) {
+            return Ok(Outcome::NoOp);
+        }
+        self.work_notes.insert(sender.body.name.clone(), note.body);
+        Ok(Outcome::Done)
+    }
+}

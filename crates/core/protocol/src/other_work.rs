@@ -1,0 +1,42 @@
+//! What sites say of their own training, where it makes their updates differ from those of another attempt at the step.
+
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Digest, Statement};
+use wardround_secagg::retry::SiteSet;
+
+/// A site's word that its update in this round is not its usual one. It is in no audit line, so only the nodes see it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WorkNote {
+    pub study: Digest,
+    pub round: u64,
+    /// The trainer was told that its time was up.
+    pub was_cut_short: bool,
+    /// The site did not have the local tensors of this very version.
+    pub had_other_tensors: bool,
+}
+
+/// What the sites of one sum have noted, by their enrolment numbers.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct OtherWork {
+    pub cut_short: SiteSet,
+    pub other_tensors: SiteSet,
+}
+
+impl Statement for WorkNote {
+    const DOMAIN: &'static str = "wardround work note v1";
+}
+
+impl OtherWork {
+    /// Whether this site's update may differ between this sum and the `next`. With `None`, it says whether it may at best.
+    pub fn may_differ(&self, next: Option<&Self>, site: u32) -> bool {
+        self.cut_short.contains(site) || self.has_changed(next, site)
+    }
+
+    /// Whether the site has done something in the `next` sum that it could have done as in this one.
+    pub fn has_changed(&self, next: Option<&Self>, site: u32) -> bool {
+        next.is_some_and(|next| {
+            next.cut_short.contains(site) && !self.cut_short.contains(site)
+                || next.other_tensors.contains(site) != self.other_tensors.contains(site)
+        })
+    }
+}
