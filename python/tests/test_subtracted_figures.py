@@ -6,7 +6,7 @@ import pytest
 import safetensors.numpy
 
 import study
-from cluster import wait_for
+from cluster import TIMEOUT_S, wait_for
 from known_issue import known_issue, promise
 from scripted import SMALL_STEPS
 
@@ -61,6 +61,7 @@ for task in wardround.connect(samples=100 + later * {samples}):
     for name in "may", "june":
         terms = {"rounds": 1, "invite": 3, "quorum": 3, "expected_training_s": 600, "max_samples": 1000}
         study.write(scripted.folder, {"name": name, "train": False} | terms)
+        (scripted.folder / "charter.json").unlink(missing_ok=True)
         scripted.run("study sign study.toml --root root --out charter.json")
         scripted.operate("study start study.toml --charter charter.json")
         scripted.start_agents(*scripted.sites, options=f"--study {name}")
@@ -69,6 +70,41 @@ for task in wardround.connect(samples=100 + later * {samples}):
             shutil.rmtree(scripted.folder / f"{site}.state")
         scripted.write("later", "")
     assert [line["metrics"]["loss"] is not None for line in scripted.audit("saved")] == [True, is_shown]
+
+
+@pytest.mark.parametrize(
+    ("earlier", "admitted"),
+    [([(0, 3), (3, 6)], 1), ([(0, 6)], 1), ([(0, 3), (3, 6)], 0)],
+    ids=["two regions", "another max_samples", "no new patient"],
+)
+def test_a_sum_over_all_sites_does_not_show_one_new_patient(scripted, earlier, admitted):
+    scripted.open(samples=[100] * 6)
+    scripted.write(
+        "train.py",
+        f"""
+import os, wardround
+new = {admitted} * (os.environ["SITE"] == "s1" and os.path.exists("later"))
+for task in wardround.connect(samples=100 + new):
+    task.report(age=5000.123 + 52.3 * new)
+    task.submit()
+""",
+    )
+    for number, ends in enumerate([*earlier, (0, 6)]):
+        if number == len(earlier):
+            scripted.write("later", "")
+        name, sites = "abc"[number], scripted.sites[slice(*ends)]
+        terms = {"name": name, "train": False, "rounds": 1, "expected_training_s": 600, "sites": sites}
+        terms |= {"invite": len(sites), "quorum": len(sites), "max_samples": 1000 + number}
+        study.write(scripted.folder, terms | {"metrics": {"age": "sum"}})
+        (scripted.folder / "charter.json").unlink(missing_ok=True)
+        scripted.run("study sign study.toml --root root --out charter.json")
+        scripted.operate("study start study.toml --charter charter.json")
+        scripted.start_agents(*sites, options=f"--study {name}")
+        for site in sites:
+            scripted.processes[site].wait(TIMEOUT_S)
+            shutil.rmtree(scripted.folder / f"{site}.state")
+    shown = ["age" in line["metrics"]["provenance"]["sites"] for line in scripted.audit("saved")]
+    assert shown == [True] * len(earlier) + [not admitted]
 
 
 @pytest.mark.parametrize("trains", [True, False], ids=["continued", "a repeated census"])
@@ -89,6 +125,7 @@ def test_a_second_study_of_the_same_sums_starts_only_if_it_must_count_the_same_s
 
     def start(name: str, **changes):
         study.write(scripted.folder, terms | {"name": name} | changes)
+        (scripted.folder / "charter.json").unlink(missing_ok=True)
         scripted.run("study sign study.toml --root root --out charter.json")
         return scripted.attempt("study start study.toml --charter charter.json --kit operator --timeout 300s")
 
@@ -146,6 +183,7 @@ def test_a_sites_new_key_and_so_its_new_blur_do_not_show_its_loss(scripted):
             scripted.operate("roster add s3.admission")
         terms = {"name": name, "train": False, "rounds": 2, "invite": 4, "quorum": 4}
         study.write(scripted.folder, terms | {"expected_training_s": 600})
+        (scripted.folder / "charter.json").unlink(missing_ok=True)
         scripted.run("study sign study.toml --root root --out charter.json")
         scripted.operate("study start study.toml --charter charter.json")
         scripted.start_agents(*scripted.sites, options=f"--study {name}")

@@ -5,6 +5,7 @@
 //! sites, the difference of their figures is those sites' own. No round need wait for that, so the later figure is hidden.
 //! So it is if only a few records have changed in between, or if several earlier figures together would give such a difference.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use wardround_identity::{Digest, Name};
@@ -17,6 +18,9 @@ use crate::{Decision, Roster, Round, Studies, Study};
 
 /// A figure is combined with at most so many earlier sets of sites. The work grows with their square.
 const MOST_COMBINED: usize = 32;
+
+/// The sites of an earlier figure, and those whose weight, and so whose records, have changed since.
+type KnownSum<'a> = (&'a SiteSet, BTreeSet<u32>);
 
 impl Studies {
     /// Hides those figures of a round's last decision from which an earlier round's could be subtracted.
@@ -44,7 +48,7 @@ impl Studies {
                 .filter_map(|name| Some((roster.get(name)?.number, *declared.get(name)?))),
         );
         // For each figure, the sets of sites whose sum the audit log has.
-        let mut known_sums = BTreeMap::<String, Vec<&SiteSet>>::new();
+        let mut known_sums = BTreeMap::<String, Vec<KnownSum>>::new();
         let mut shown_sites = BTreeSet::from_iter(&study.charter.body.shown_sites);
         for other in self.iter().filter(|other| must_differ(study, other)) {
             // A study that trains nothing may have thousands of rounds in a row with the same sites.
@@ -74,18 +78,19 @@ impl Studies {
                 let has_few_new_blurs = !study.charter.body.metrics.exact
                     && own_sites == [0; 2]
                     && (1..Metrics::LEAST_SITES).contains(&reblurred);
-                let has_few_new_weights = own_sites == [0; 2]
-                    && study.charter.body.max_weight == other.charter.body.max_weight
-                    && (1..Metrics::LEAST_SITES)
-                        .contains(&other.shown_figures().other_weights(earlier.version, &weights));
+                let cap = study.charter.body.max_weight.min(other.charter.body.max_weight);
+                let changed =
+                    LazyCell::new(|| other.shown_figures().other_weights(earlier.version, &weights, cap));
+                let has_few_new_weights =
+                    own_sites == [0; 2] && (1..Metrics::LEAST_SITES).contains(&(changed.len() as u32));
                 figures.retain(|(name, ours)| {
                     let Some(theirs) = other.silent_sites(name, earlier.version) else { return true };
                     let sums = known_sums.entry(name.clone()).or_default();
                     if [*ours, theirs] == [0; 2]
                         && sums.len() < MOST_COMBINED
-                        && !sums.contains(&earlier.sites)
+                        && !sums.iter().any(|it| it.0 == earlier.sites && it.1 == *changed)
                     {
-                        sums.push(earlier.sites);
+                        sums.push((earlier.sites, BTreeSet::clone(&changed)));
                         shown_sites.extend(&other.charter.body.shown_sites);
                     }
                     let records =
@@ -116,7 +121,7 @@ impl Studies {
 /// Hides each figure that several `known_sums` would turn into that of one or two of the `pooled` sites.
 fn hide_combinations(
     metrics: &mut Metrics,
-    known_sums: &BTreeMap<String, Vec<&SiteSet>>,
+    known_sums: &BTreeMap<String, Vec<KnownSum>>,
     pooled: &BTreeSet<u32>,
     is_counted: impl Fn(u32) -> bool,
 ) {
@@ -126,11 +131,15 @@ fn hide_combinations(
     for (name, sums) in known_sums.iter().filter(|(_, sums)| sums.len() > 1) {
         let exposes = match last {
             Some((same, exposes)) if same == sums => exposes,
-            _ => {
-                let members =
-                    |sum: &&SiteSet| pooled.iter().copied().filter(|&site| sum.contains(site)).collect();
+            // A changed site's new records are in the new figure alone. But its weight may also have changed by itself.
+            _ => [false, true].into_iter().any(|without_changed| {
+                let members = |(sites, changed): &KnownSum| {
+                    let is_in =
+                        |site: &u32| sites.contains(*site) && !(without_changed && changed.contains(site));
+                    pooled.iter().copied().filter(is_in).collect()
+                };
                 exposes_more(&Vec::from_iter(sums.iter().map(members)), &new)
-            }
+            }),
         };
         last = Some((sums, exposes));
         if exposes {

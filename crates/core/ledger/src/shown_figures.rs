@@ -1,6 +1,6 @@
 //! Which pooled figures the audit log has for each version of a study.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::Digest;
@@ -45,10 +45,14 @@ impl ShownFigures {
         }
     }
 
-    /// How many of these sites had declared another weight when they evaluated this version.
-    pub fn other_weights(&self, version: u64, weights: &BTreeMap<u32, u32>) -> u32 {
+    /// Those of these sites that had declared another weight when they evaluated this version. Two studies may cap their
+    /// weights differently, so they are compared only up to `cap`.
+    pub fn other_weights(&self, version: u64, weights: &BTreeMap<u32, u32>, cap: u32) -> BTreeSet<u32> {
         let earlier = |site| value_at(self.weights.get(site)?, version);
-        weights.iter().filter(|&(site, &weight)| earlier(site).is_some_and(|it| it != weight)).count() as u32
+        let changed = weights
+            .iter()
+            .filter(|&(site, &now)| earlier(site).is_some_and(|it| it.min(cap) != now.min(cap)));
+        changed.map(|(&site, _)| site).collect()
     }
 
     pub fn note_records(&mut self, version: u64, metrics: &Metrics) {
