@@ -44,7 +44,20 @@ The table gives the share of histories that waited for the root at least once wi
 | 12 | 33% | 19% | 0% | 39% |
 
 Under the old rules, 1,442 of the 3,000 leaked. Under the gate, 62 of the 10,000 did at first, because [a waiver covered a step too many](bug-waiver-outlasts-its-steps.md). Seven were left after that fix.
-The test had not counted a waiver for the very next step if that model had only been scored. With that mended, one of the 10,000 leaks, seed 6344. It looks like [two idle sites that swap](bug-idle-sites-swap.md), but we have not traced it.
+The test had not counted a waiver for the very next step if that model had only been scored. With that mended, one of the 10,000 leaked, because [a return to a lost sum was taken for a retry](bug-return-taken-for-a-retry.md).
 
 The new waits are those after a changed weight, a new key or an idle site, and before repeating a step that clips. In the histories without any of those, going back needs `--same-sites` as before.
 Going back to before an upgrade now needs a waiver with names. A lost sum at the upgrade needs none.
+
+## Which waits are needless
+
+We sorted the first wait for a waiver with names in each of 1,500 histories by the cause that `status` gave.
+
+| Cause | 3 sites | 5 sites | 12 sites | Why it stays |
+|---|---|---|---|---|
+| Going back over a step that clipped some sites | 216 | 167 | 80 | Nobody can tell whether the rate has changed, since `task.step` has. A changed rate gives the clipped sites' part |
+| A changed weight | 111 | 109 | 52 | The earlier weights would give another mean than the sites have declared |
+| An idle site | 6 | 133 | 68 | The nodes cannot tell whether the same site is idle. [A secret word](bug-idle-sites-swap.md) could show that, and has not been built |
+
+So these histories wait about as often as before. We removed three waits that they hardly have: after [a step of zeros](bug-step-of-zeros.md), after [a scoring round](bug-scoring-round-binds-training.md) that is extended, and under [a norm that clips nobody or everybody](bug-other-training-shows-the-clipped.md).
+Going back past the upgrade still waits, because 0.4.0 never counted idle sites.

@@ -94,6 +94,27 @@ fn many_passing_absences_do_not_lower_the_cap_of_a_lone_heavy_site_for_good() {
     );
 }
 
+/// The last version then differs from an earlier one only in the first site's weight.
+#[test]
+#[should_panic(expected = "known issue: cap-stays-low")]
+fn a_heavy_site_that_was_often_absent_does_not_leave_its_cap_behind() {
+    let (mut rig, weights) = (long_study(7, 5, |_| {}), [2, 1, 1, 1, 1, 1, 100]);
+    for sites in [[6, 7].repeat(6), vec![6; 3]].concat() {
+        assert!((0..3).any(|_| saves(&mut rig, &weights[..sites], 0..sites)));
+    }
+    assert!(cap(&rig).is_none(), "known issue: cap-stays-low: no site that is left needs the cap");
+}
+
+#[test]
+#[should_panic(expected = "known issue: cap-stays-low")]
+fn a_heavy_site_that_fails_in_the_first_round_does_not_leave_its_cap_behind() {
+    let (mut rig, weights) = (long_study(7, 5, |_| {}), [2, 1, 1, 1, 1, 1, 100]);
+    for dealers in [7, 6, 6, 6] {
+        assert!((0..3).any(|_| saves(&mut rig, &weights[..dealers], 0..6)));
+    }
+    assert!(cap(&rig).is_none(), "known issue: cap-stays-low: no counted site has needed the cap");
+}
+
 /// Version 1 and the next step would differ only in the first site's weight.
 #[test]
 fn a_step_without_the_sites_for_which_the_cap_fell_in_its_first_attempt_has_the_cap_of_before() {
