@@ -10,4 +10,6 @@
 
 **The test** is `test_so_they_do_if_the_next_run_was_started_before_the_backup` in [`test_consent.py`](../python/tests/test_consent.py).
 
+**An independent test of the fix** found a variant (QF4). If the restore took back the start of the agent's own run, the agent went on waiting for that run after another had been started. It now also chooses again when a majority no longer has its run in that place. The test is `test_the_agent_for_a_series_leaves_a_run_whose_start_a_restore_has_taken_back` in [`test_deployment.py`](../python/tests/test_deployment.py).
+
 **The cost.** There is none. The agent notices within the 30 s between its checks.

@@ -188,6 +188,17 @@ def test_so_it_does_if_it_has_joined_no_round_and_the_folders_were_moved(mishaps
     promise(run == 2, "it has taken the run whose state is in the other agent's folder")
 
 
+def test_the_agent_for_a_series_leaves_a_run_whose_start_a_restore_has_taken_back(mishaps):
+    sign_series(mishaps, 2)
+    mishaps.operate("cluster backup backup")
+    start_run(mishaps, 1)
+    mishaps.start_agents("a", options="--study test")
+    wait_for(lambda: "study=test-1" in mishaps.log("a"), "the agent to take run 1")
+    mishaps.restore()
+    start_run(mishaps, 2)
+    wait_for(lambda: "study=test-2" in mishaps.log("a"), "the agent to take run 2")
+
+
 def test_a_rebooted_agent_returns_to_the_run_under_way_and_an_extended_run_comes_after_it(mishaps):
     sign_series(mishaps, 2, max_rounds=3)
     # The list of ended runs is never written through a link that a trainer has left for it.

@@ -161,6 +161,7 @@ impl Runs<'_> {
     }
 
     async fn until_order_may_have_changed(&mut self, run: &Name, turn: u64) -> Result<()> {
+        let is_in_its_place = |it: &Status| it.study.as_ref() == Some(run) && it.turn == turn;
         loop {
             sleep(CHECK_EVERY).await;
             match self.client.studies().await {
@@ -168,6 +169,13 @@ impl Runs<'_> {
                     return Ok(());
                 }
                 Ok(all) if !self.ended.are_all_over(&all) => return Ok(()),
+                // A restore may have taken back the run's start, but the node may also merely lag.
+                Ok(all) if !all.iter().any(is_in_its_place) => {
+                    let current = client(self.kit)?.through_a_majority().studies().await;
+                    if current.is_ok_and(|all| !all.iter().any(is_in_its_place)) {
+                        return Ok(());
+                    }
+                }
                 Ok(_) => {}
                 Err(_) => self.client = client(self.kit)?,
             }
