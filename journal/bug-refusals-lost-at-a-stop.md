@@ -8,6 +8,8 @@
 
 **The fix.** Before a node answers without a verdict, it writes the waiting counts over the file `refusals` in its data folder. It does not sync that file, so a flood only changes the same pages in the kernel's memory. Requests that come during one write share the next. After a restart the node logs what the file holds. Each batch has its command's id from the start, so the ledger does not count it twice.
 
-**The test.** `test_every_request_of_a_strangers_flood_is_counted_although_the_node_is_restarted` in [`test_outsiders.py`](../python/tests/test_outsiders.py).
+The ledger remembers only 512 ids, so a node on an old disk at first counted a batch again, as an independent test showed (QF5). A node that cannot show that its disk is current now drops the file if the log has grown by that many lines.
 
-**The cost** is at most one small write for each request that gets no verdict. A power cut can still take back the counts that the kernel had not written, but none of those callers was told of a refusal. A batch could count twice if its node died just as it was logged, and stayed down for 512 further batches.
+**The tests** are `test_a_node_on_an_old_disk_does_not_count_a_flood_again` and `test_every_request_of_a_strangers_flood_is_counted_although_the_node_is_restarted` in [`test_outsiders.py`](../python/tests/test_outsiders.py).
+
+**The cost** is at most one small write for each request that gets no verdict. A power cut can still take back the counts that the kernel had not written, or all of them if the node stays down for 512 lines. But none of those callers was told of a refusal. A batch could count twice if its node died just as it was logged, and stayed down for 512 further batches.

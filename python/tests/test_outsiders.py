@@ -123,3 +123,31 @@ def test_every_request_of_a_strangers_flood_is_counted_although_the_node_is_rest
         mishaps.operate("cluster wait")
         counts.append(counted())
     assert counts[1] == counts[0] >= answered
+
+
+def test_a_node_on_an_old_disk_does_not_count_a_flood_again(mishaps):
+    def flood(kit: str, requests: int) -> None:
+        while requests:
+            with contextlib.suppress(SSL.Error):
+                requests -= get(mishaps, kit, "/v1/status")[9:12] in ("403", "503")
+
+    def counted_after_a_start() -> int:
+        mishaps.start_node(1)
+        mishaps.operate("cluster wait")
+        return sum(line["count"] for line in mishaps.audit("refused") if line["reason"] != "revoked")
+
+    mishaps.start_nodes()
+    mishaps.enrol_sites("a")
+    mishaps.operate("roster revoke a")
+    mishaps.operate("cluster wait")
+    (mishaps.folder / "elsewhere").mkdir()
+    Alliance(mishaps.folder / "elsewhere")
+    flood("elsewhere/operator", 100)
+    mishaps.end("node-1")
+    mishaps.copy("data-1", "old")
+    counted = counted_after_a_start()
+    # The ledger forgets the ids of earlier refusals meanwhile.
+    flood("a", 600)
+    mishaps.end("node-1")
+    mishaps.copy("old", "data-1")
+    assert counted_after_a_start() == counted

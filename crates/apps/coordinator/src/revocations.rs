@@ -8,7 +8,7 @@ use wardround_identity::{Digest, Kit, codec};
 use wardround_ledger::Revocations;
 
 #[derive(Serialize, Deserialize)]
-struct Checked {
+pub struct Checked {
     revocations: Revocations,
     checksum: Digest,
 }

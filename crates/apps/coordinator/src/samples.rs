@@ -261,6 +261,7 @@ fn documents() -> Samples {
             }],
         )
         .json::<Signed<Restoration>>("Restoration")
+        .json::<crate::revocations::Checked>("revoked.json")
         // The header of a model's file has these.
         .json::<Statistic>("Statistic")
         .json::<wardround_protocol::Risk>("Risk")

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::Outcome;
 
 /// Repeats follow within an election or a freeze, and both kinds of command are rare or paced.
-const REMEMBERED: usize = 512;
+pub const REMEMBERED_COMMANDS: usize = 512;
 
 /// The outcomes of the latest commands of one kind, by their random ids.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -22,7 +22,7 @@ impl Once {
     }
 
     pub fn remember(&mut self, id: u64, outcome: Outcome) -> Outcome {
-        if self.0.len() >= REMEMBERED {
+        if self.0.len() >= REMEMBERED_COMMANDS {
             self.0.pop_front();
         }
         self.0.push_back((id, outcome.clone()));

@@ -87,6 +87,11 @@ impl Log {
         ledger
     }
 
+    /// Whether this node could show at its start that its disk is no old copy.
+    pub fn is_disk_proven_current(&self) -> bool {
+        self.replica.has_valid_claim()
+    }
+
     /// Returns once this node's ledger has all that was committed before the call.
     pub async fn barrier(&self) -> Result<(), Unavailable> {
         self.through_election(|| self.replica.barrier()).await

@@ -17,7 +17,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use wardround_disk::Disk;
 use wardround_identity::Name;
-use wardround_ledger::{Command, Outcome, Refused};
+use wardround_ledger::{Command, Outcome, REMEMBERED_COMMANDS, Refused};
 use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{Refusal, RoundId};
@@ -90,7 +90,7 @@ struct Allowance {
 impl Refusals {
     /// Logs the counts that an earlier process has left, once this node has caught up.
     pub fn open(log: Arc<Log>, disk: Disk, lifecycle: Arc<Lifecycle>) -> Arc<Self> {
-        let left_over = unlogged::read(&disk);
+        let (stored_at, mut left_over) = unlogged::read(&disk);
         let this = Arc::new(Self {
             log,
             queues: Mutex::default(),
@@ -104,6 +104,13 @@ impl Refusals {
             let this = this.clone();
             tokio::spawn(async move {
                 lifecycle.until_caught_up().await;
+                // An old disk may hold batches that were logged so long ago that the ledger has forgotten their ids.
+                let lines_since = this.log.ledger().audit_frontier().size().saturating_sub(stored_at);
+                if lines_since >= REMEMBERED_COMMANDS as u64 && !this.log.is_disk_proven_current() {
+                    left_over.clear();
+                    this.left_over.lock().clear();
+                    this.store().await;
+                }
                 for (id, refusals) in left_over.into_iter().rev() {
                     this.log.insist(Command::Refuse { id, refusals }).await;
                     this.left_over.lock().pop();
@@ -218,9 +225,12 @@ impl Refusals {
         for ((caller, _), queue) in self.queues.lock().iter() {
             batches.extend(queue.being_logged.iter().cloned().chain(queue.batch(caller)));
         }
+        let size = self.log.ledger().audit_frontier().size();
         // If the disk is full, the counts still wait in memory.
-        blocking(move || *has_stored = unlogged::write(&disk, &batches).is_err() || !batches.is_empty())
-            .await;
+        blocking(move || {
+            *has_stored = unlogged::write(&disk, size, &batches).is_err() || !batches.is_empty()
+        })
+        .await;
     }
 
     /// A count that grows with each round that any study begins.
