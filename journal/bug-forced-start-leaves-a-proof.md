@@ -17,4 +17,4 @@ We had first rejected this on paper, thinking that every forced start would have
 Take a second history, in which nothing was copied or saved, and A was lost when B was killed. B's first machine and C have the same state, clocks and messages in both, and must go on in the second. So only the forced start could prevent it. It cannot reach either of them, so the witness would have to expire, and *every* forced start would have to wait for that, also after a plain power cut.
 Even that would not help if the first process was only frozen. The runbook therefore forbids the return to the former machine.
 
-**The tests.** `an_old_disk_does_not_vote_beside_a_replica_that_missed_a_forced_start` in [`forced_starts.rs`](../crates/io/replica/tests/cluster/forced_starts.rs) shows the fix, with a lease of 12 seconds. `a_replicas_former_machine_does_not_vote_after_a_forced_start_on_another` is expected to fail.
+**The tests.** `an_old_disk_does_not_vote_beside_a_replica_that_missed_a_forced_start` in [`forced_starts.rs`](../crates/io/replica/tests/cluster/forced_starts.rs) shows the fix, with a lease of 12 seconds. `test_a_forced_start_waits_until_its_farewell_at_a_silent_replica_has_expired` shows the wait on real nodes. `a_replicas_former_machine_does_not_vote_after_a_forced_start_on_another` is expected to fail.

@@ -205,3 +205,19 @@ def test_nodes_whose_kits_were_never_writable_found_no_second_cluster(mishaps):
     mishaps.start_nodes()
     outcome = wait_for(lambda: who_waits(mishaps) or mishaps.ask_afresh(1, "status"), "an outcome")
     promise("advice" in outcome, "a second cluster serves, without the enrolled sites")
+
+
+def test_a_forced_start_waits_until_its_farewell_at_a_silent_replica_has_expired(mishaps):
+    mishaps.start_nodes()
+    mishaps.operate("cluster wait")
+    mishaps.end("node-2", by=signal.SIGTERM)
+    lose_memory(mishaps.folder / "data-2")
+    [note] = mishaps.folder.glob("data-2/log/farewell-*")
+    _, holder, stopped_at = note.name.split("-")
+    mishaps.end(f"node-{holder}")
+    # This leaves 40 s of the 16 minutes.
+    note.rename(note.with_name(f"farewell-{holder}-{int(stopped_at) - 16 * 60 + 40}"))
+    mishaps.start_node(2, "--trust-disk")
+    wait_for(lambda: mishaps.ask_afresh(2, "status"), "node 2 to serve")
+    assert time.time() > int(stopped_at) + 40
+    assert "the trusted disk waits" in mishaps.log("node-2")
