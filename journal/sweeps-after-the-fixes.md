@@ -58,7 +58,7 @@ Its courier still spoke protocol 8, so no episode with a hand-made request could
 Each new rule noticed its spoiled record. We played 50 of the 109 episodes with the seed 57002, most of them at `c1c7f6c1`, and 44 broke no rule in their last run.
 The others showed known issues: `backup-and-restore` and `restore-twice` [withdraw versions](bug-every-copy-lost.md), `retry-deadline` and `archive-and-go-back` [wait for the root](bug-retry-waits-for-root.md), `two-disks-lost` waits for an operator, and `false-words` [benched an honest neighbour](bug-honest-neighbour-benched.md).
 
-Six episodes first failed by our own mistakes. `features-together` did not expect the repeat of round 1, and two episodes expected the wrong message at an exit. `wrong-folder` founded a second cluster with used kits, and we started two episodes twice in one folder.
+Seven episodes first failed by our own mistakes. The rules expected neither the repeat of round 1 in `features-together` nor the return of the site in `reinstating`. Two episodes expected the wrong message at an exit. `wrong-folder` founded a second cluster with used kits, and we started two episodes twice in one folder.
 
 ## Tests that had failed now and then
 
