@@ -44,7 +44,7 @@ The table gives the share of histories that waited for the root at least once wi
 | 12 | 33% | 19% | 0% | 39% |
 
 Under the old rules, 1,442 of the 3,000 leaked. Under the gate, 62 of the 10,000 did at first, because [a waiver covered a step too many](bug-waiver-outlasts-its-steps.md). Seven were left after that fix.
-The test had not counted a waiver for the very next step if that model had only been scored. With that mended, one of the 10,000 leaked, because [a return to a lost sum was taken for a retry](bug-return-taken-for-a-retry.md).
+The test had not counted a waiver for the very next step if that model had only been scored. With that mended, one of the 10,000 leaked, because [a return to a lost sum was taken for a retry](bug-return-taken-for-a-retry.md). Since that fix, none of them leaks.
 
 The new waits are those after a changed weight, a new key or an idle site, and before repeating a step that clips. In the histories without any of those, going back needs `--same-sites` as before.
 Going back to before an upgrade now needs a waiver with names. A lost sum at the upgrade needs none.
@@ -59,5 +59,5 @@ We sorted the first wait for a waiver with names in each of 1,500 histories by t
 | A changed weight | 111 | 109 | 52 | The earlier weights would give another mean than the sites have declared |
 | An idle site | 6 | 133 | 68 | The nodes cannot tell whether the same site is idle. [A secret word](bug-idle-sites-swap.md) could show that, and has not been built |
 
-So these histories wait about as often as before. We removed three waits that they hardly have: after [a step of zeros](bug-step-of-zeros.md), after [a scoring round](bug-scoring-round-binds-training.md) that is extended, and under [a norm that clips nobody or everybody](bug-other-training-shows-the-clipped.md).
+So these histories wait about as often as before: 65%, 80% and 39% of the 10,000 ask for a waiver with names. We removed three waits that they hardly have: after [a step of zeros](bug-step-of-zeros.md), after [a scoring round](bug-scoring-round-binds-training.md) that is extended, and under [a norm that clips nobody or everybody](bug-other-training-shows-the-clipped.md).
 Going back past the upgrade still waits, because 0.4.0 never counted idle sites.
