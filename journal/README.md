@@ -372,13 +372,15 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A cut-off node told agents that a running study had ended](bug-stale-end-of-study.md)
 - [A damaged line break brought back a budget's higher limit](bug-budget-drops-its-last-line.md)
 - [A deleted version stayed on the disks, or was still served](bug-deleted-version-stays.md)
-- [A fall of the cap on weights can show one site's update beside the last version](bug-cap-shows-a-site.md)
+- [A fall of the cap on weights could show one site's update beside the last version](bug-cap-shows-a-site.md)
 - [A flood's last requests were not counted if their node stopped](bug-refusals-lost-at-a-stop.md)
 - [A folder that was migrated from stale reports could become the cluster](bug-lone-migrated-folder.md)
 - [A forest over flags stalled with `changing_sites`](bug-forest-with-flags.md)
 - [A forest that a second study continued was wrong](bug-continued-forest.md)
+- [A late recall named a file that no replica had](bug-late-recall.md)
 - [A late update that named no round was counted in the next one](bug-unnamed-late-update.md)
 - [A list in `[settings]` crashed every Flower `client_fn`](bug-flower-list-settings.md)
+- [A lost sum that a study came back to was taken for a mere retry](bug-return-taken-for-a-retry.md)
 - [A metric named `provenance` hid the figures' provenance](bug-metric-named-provenance.md)
 - [A migrated study kept the faults of its first model](bug-old-first-models.md)
 - [A misplaced policy was ignored, and a study with "policy" in its name disabled the kit](bug-misplaced-policy.md)
@@ -400,6 +402,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A shown site that only scores withdrew from every round](bug-scoring-site-withdraws.md)
 - [A site deleted the local tensors of the best version, and of any that the study went back to](bug-local-tensors-deleted.md)
 - [A site missed the round that waited for its hours](bug-hours-lose-invitation.md)
+- [A site that a waiver named was not invited again after a lopsided round](bug-waived-site-never-returns.md)
 - [A site that left a study kept its upload, with the secrets that unmask it](bug-secrets-after-leaving.md)
 - [A site that only scores had every round with named sums aborted](bug-scoring-site-disagrees.md)
 - [A site that only scores stopped SCAFFOLD at every other site](bug-scoring-site-in-algorithms.md)
@@ -410,7 +413,9 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A small site's only record was logged exactly](bug-lone-record.md)
 - [A step of zeros made the retry rule forget the sums on a model](bug-step-of-zeros.md)
 - [A study could start outside its signed time box](bug-start-outside-the-time-box.md)
+- [A study that continued another's named sums gave one site's part](bug-sums-of-two-studies.md)
 - [A study that the backup lacked opened a second sum with no waiver](bug-restarted-study-no-waiver.md)
+- [A study that went on after its scoring round waited for the root](bug-scoring-round-binds-training.md)
 - [A sum of release 0.4.0 let two later sums differ by one site that began to move](bug-idle-count-across-the-upgrade.md)
 - [A sum that one site alone moved was opened, if it moved only integers](bug-lone-integer-mover.md)
 - [A tie with one frozen or local name stopped the learning](bug-tie-across-kinds.md)
@@ -446,12 +451,12 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [Approvals were matched by the shape of their names](bug-approvals-by-name.md)
 - [Approving a series ended the approval of another study](bug-series-ends-another-approval.md)
 - [Approving the series `covid` ended the approvals that release 0.4.0 stored for `covid-19` and `covid-20`](bug-old-studies-look-like-runs.md)
-- [At a reboot, two agents of a series swapped runs, and lost the local tensors](bug-series-agents-swap-runs.md)
 - [Blurred counts made a loss reach its target](bug-blurred-loss.md)
 - [Changed samples, or idle sites, left one site's update as the difference of two sums](bug-terms-differ.md)
 - [Cox regression diverged on a strong risk factor](bug-newton-overshoots.md)
 - [Damaged frozen tensors reached a restarted trainer](bug-damaged-frozen-part.md)
 - [Damaged local tensors were used, and the sound copy was then deleted](bug-damaged-local-tensors.md)
+- [Every round was aborted, and no wait shown, once too few of the waived sites moved](bug-waived-sites-too-idle.md)
 - [Extending an ended run split a series' hospitals between two runs](bug-extended-run-splits-a-series.md)
 - [FLARE scripts failed in every second round, grew, or were killed while they loaded](bug-flare-process.md)
 - [FedAdam with a low `beta2` missed its precision fiftyfold](bug-adaptive-divisor.md)
@@ -461,6 +466,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [Frozen tensors were stored again and again](bug-frozen-tensors-stored-again.md)
 - [Going back across an upgrade showed one site's update](bug-old-sums-unweighed.md)
 - [Going back lost the bound on outliers](bug-restore-loses-clipping.md)
+- [Going back past the sites for which the cap fell kept their cap](bug-cap-of-an-undone-step.md)
 - [Idle or absent sites stalled a study, or flattened its weights for good](bug-idle-sites-flatten-weights.md)
 - [Intact replicas elected nobody](bug-intact-replicas-elect-nobody.md)
 - [Missing values were used as numbers](bug-missing-values.md)
@@ -486,7 +492,8 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [Several commands said what was not so, or panicked on a full disk](bug-commands-say-untruths.md)
 - [Shown sites undercut a hospital's `least_quorum`](bug-shown-sites-undercut-the-quorum.md)
 - [Small entries filled the disks through the log](bug-log-outgrows-its-bound.md)
-- [Some caps on weights never rise again](bug-cap-stays-low.md)
+- [Sums from a child of rank 0 cost the first round after a start](bug-child-before-the-ranks.md)
+- [Table 1 with a shown site never passed version 1](bug-shown-site-in-table-one.md)
 - [Table 1's quartiles were wrong](bug-table-one.md)
 - [The Python package destroyed earlier files](bug-python-overwrites.md)
 - [The advice of `status` could lose saved versions](bug-advice-to-trust-an-old-disk.md)
@@ -516,6 +523,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [Work that could not succeed neither stopped nor showed](bug-work-fails-unseen.md)
 - [`--uploads-made` charged one run's count to every run of a series](bug-series-charged-for-every-run.md)
 - [`audit export --site` left out the waiver that names the site](bug-export-omits-a-sites-waiver.md)
+- [`audit verify` took the weight of an absent site on trust](bug-cap-weights-unproven.md)
 - [`dev` overwrote the last run's history and best model](bug-dev-loses-the-best.md)
 - [`doctor` passed a trainer that withdraws from every round](bug-doctor-misses-whole-numbers.md)
 - [`doctor` ran the trainer unconfined, and passed what the agent refuses](bug-doctor-misses.md)
@@ -523,7 +531,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [`ssh` failed as a confined launcher](bug-ssh-as-a-launcher.md)
 - [`ssh` inside a confined launcher's script refused the system's included configuration files](bug-ssh-inside-a-script.md)
 - [`status` did not say that a node still ran the old release](bug-status-hides-an-old-node.md)
-- [`study restore` accepts a way back that later needs a waiver of every site's protection](bug-restore-warns-too-late.md)
+- [`study restore` accepted a way back that later needed a waiver of every site's protection](bug-restore-warns-too-late.md)
 - [`task.add` lost the batches of threads and child processes](bug-lost-batches.md)
 
 ## Bugs that are open
@@ -560,6 +568,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A site that claims many records holds a round for ten boxes](bug-claimed-records-stretch.md)
 - [A site that is restored from a copy forgets what it has sent and spent](bug-restored-site-forgets.md)
 - [A site that is revoked after the opening is still counted](bug-revoked-after-the-opening.md)
+- [A site that was cut short, or had lost its local tensors, showed in a repeated step](bug-one-site-trains-otherwise.md)
 - [A site's absence can choose the best version](bug-best-of-other-sites.md)
 - [A small study waits for the root where going on would expose a site](bug-retry-waits-for-root.md)
 - [A spoiler can go unnamed, or return](bug-spoiler-unnamed.md)
@@ -569,6 +578,8 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A version whose mistakes are all at one or two sites cannot be the best](bug-best-is-hidden.md)
 - [A withdrawal can tell a lying coordinator whether a patient is at a named site](bug-telling-withdrawal.md)
 - [After `--trust-disk`, a silent replica that comes back can vouch for an old disk](bug-forced-start-leaves-a-proof.md)
+- [After a way back is undone, a study of sums keeps the sites of another sum](bug-kept-sites-of-another-sum.md)
+- [After its state folders are moved, a hospital's idle agent can take another agent's run](bug-series-agents-swap-runs.md)
 - [Among more than twelve very unequal sites, the search can miss a safe retry](bug-retry-search-misses.md)
 - [An agent that stops for lack of time shows a bound on its number of patients](bug-refusal-shows-patient-count.md)
 - [An aggregator can spoil one round of each study](bug-aggregator-spoils-a-round.md)
@@ -593,6 +604,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [Poison of an ordinary size is counted](bug-ordinary-poison.md)
 - [Rare stalls of a majority that runs](bug-rare-stalls-of-replicas.md)
 - [Small counts can still follow from figures that are shown](bug-other-counts-show.md)
+- [Some caps on weights never rise again](bug-cap-stays-low.md)
 - [The monitoring port names the studies, and an export shows other studies' pace](bug-studies-show-to-outsiders.md)
 - [The retry of an aborted sum can show how a site's records have changed](bug-retry-shows-records.md)
 - [The time at which a site comes online is outside its epsilon](bug-outside-epsilon.md)
@@ -611,4 +623,3 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [With one replica of three gone, another that loses power waits for an operator](bug-power-loss-with-one-gone.md)
 - [Without noise, a value that only one site moved shows in the sum, and so does an update that was rounded to a fine grid](bug-values-show-in-sum.md)
 - [Without noise, sums over different sets of sites can be subtracted](bug-sums-subtract.md)
-- [`audit verify` takes the weight of an absent site on trust](bug-cap-weights-unproven.md)
