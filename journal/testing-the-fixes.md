@@ -14,6 +14,12 @@ Each test used the unchanged programs as real processes, repeated every find, an
 | QB | The next fixes of the nodes and the agent | `1abe83df` | 5 |
 | QC | The next fixes of metrics and connectors | `1abe83df` | 6 |
 | QD | The next fixes of the gate, the cap and the encoding | `79bb4641` | 5 |
+| YB | The core, with a record of clients | `c1c7f6c1` | 7 |
+| ZB | The clients and algorithms | `c1c7f6c1` | 15 |
+| SB | The operator's tools and the upgrade | `c1c7f6c1` | 3 |
+| QE | The fixes of the gate, the figures and the best version | `2805b5d9` | 5 |
+| QF | The fixes of the nodes and the agent | `2805b5d9` | 5 |
+| QG | The fixes of the Python package | `2805b5d9` | 9 |
 
 A few bugs were found twice. About half of the finds from Q on were caused by a fix, or were a gap in one. Most of those came from two fixes that were each tested alone, such as the check for a stale weight beside the site that only scores.
 
@@ -23,8 +29,12 @@ A few bugs were found twice. About half of the finds from Q on were caused by a 
 |---|---|---|---|
 | F | 14 | 87 | 104 |
 | Y | 12 | 120 | 73 |
+| YB | 36 | 140 | 29 |
 
 Y broke B8, B15, D10, D15, D31, D38, N5, N16, N17, N41, N58 and N88, all through its five finds. *Held* means only that these runs, with 4 to 20 sites, did not break the promise. [The known issues](../README.md#known-issues) break more. None of about 1,400 versions that were saved under faults was lost or wrong.
+
+YB's new finds broke 18 promises, and known issues alone broke 18 more. It saw no lost data and no wrong mean in 31 random studies with 59 restores and 12 upgrades.
+SB ran the two earlier load scripts with fresh seeds. Of 83 backups, none lost a version, and two failed while an overloaded cluster had no leader for 75 s. We have not shown that the load was the cause.
 
 ## What the fixes cost in time
 
