@@ -6,6 +6,7 @@ use std::ops::Range;
 use safetensors::tensor::Metadata;
 use safetensors::{Dtype, SafeTensorError};
 
+pub(crate) use crate::header_text::METADATA;
 use crate::layout::{STATISTICS_KEY, Statistic};
 use crate::ties::{self, TIES_KEY};
 use crate::{DType, Layout, ModelError, Opaque, ReadRange, Tensor, header_text};
@@ -172,8 +173,6 @@ pub fn with_default_metadata(start: &[u8], key: &str, value: &str) -> Result<Opt
 
 /// A header as JSON: an entry for each tensor, and one called [`METADATA`].
 pub(crate) type Entries = BTreeMap<String, serde_json::Value>;
-
-pub(crate) const METADATA: &str = "__metadata__";
 
 /// All that comes before the tensors in a file.
 pub(crate) fn header_bytes(entries: &Entries) -> Vec<u8> {

@@ -9,7 +9,8 @@ use std::fmt;
 use safetensors::tensor::{Metadata, TensorInfo};
 use serde::de::{Deserializer as _, Error, MapAccess, Visitor};
 
-use crate::header::METADATA;
+/// The one entry that is no tensor.
+pub(crate) const METADATA: &str = "__metadata__";
 
 pub(crate) fn parse(text: &[u8]) -> Result<Metadata, serde_json::Error> {
     let mut parser = serde_json::Deserializer::from_slice(text);
