@@ -3,6 +3,7 @@
 //! A site deals to one committee only. A second could be made to release the secret that the first keeps back.
 
 use wardround_identity::{Digest, PublicKey, Signed};
+use wardround_planted::{Bug, is_planted};
 use wardround_proofs::NoisePledge;
 use wardround_protocol::{Committee, Deal, Dealing, Holder, SiteMessage, Stage, binding};
 use wardround_secagg::{ByHolderIndex, HolderIndex, LEAST_HOLDERS, MAX_HOLDERS};
@@ -26,7 +27,7 @@ pub(crate) struct CheckedCommittee {
 impl Round {
     pub fn committee(&mut self, turn: &mut Turn, committee: &Committee) -> Result<(), SitOut> {
         let digest = committee.digest();
-        if turn.write_ahead.committee.is_none() {
+        if turn.write_ahead.committee.is_none() && !is_planted(Bug::StaleSecrets) {
             turn.write_ahead.secrets.bind_to_committee(digest.as_bytes());
         }
         require(only(&mut turn.write_ahead.committee, &digest), Misbehaviour::SecondCommittee)?;
