@@ -14,7 +14,8 @@
 That is off by the true gain of those few rounds, which is small near the best version. Figures of the best version's own sites are always compared directly.
 
 A test of that fix found two ways in which a version won although the same sites had scored it worse. Going back kept the jump of sites that had been revoked (QE1), and a site's leaving and its return each won a tie (QE2).
-So the rule remembers its last eight sets of sites, takes the nearest of them after going back, and places a jump at the first figure that lacked the site. The table below is from before that change.
+So the rule remembers its last eight sets of sites, takes the nearest of them after going back, and places a jump at the first figure that lacked the site.
+A third test (QH1) showed that a set from a steep first round then got that round's gain a second time. So only the best version's own set may recur with a better score than the last. By reading, the first figure after going back can still get such a gain. The table below is from before these changes.
 
 We simulated each rule on 600 studies of 40 rounds, with five unequal sites unless stated. The loss falls from 0.7 and then slowly rises, and the sites' own levels have a standard deviation of 0.3.
 The table has the mean by which the chosen version's loss over all sites exceeds the true best, in thousandths.

@@ -8,4 +8,4 @@ A tensor of under 16 values, a running statistic, and signs with a strong weight
 **Why it is not fixed.** Factors that stay the same for a whole study would not average away. But each element would then again have only a few possible values, which many versions show. The factors would also be a lasting bias, where today they are noise.
 Noise of mean zero averages away by its nature, so only [differential privacy](../docs/privacy.md) bounds what many versions show. Without `blur`, the sites withdraw such updates instead.
 
-**The test** is `signs_that_stay_the_same_over_many_versions_cannot_be_read` in [`blur.rs`](../crates/core/model/tests/blur.rs).
+**The test** is `signs_that_stay_the_same_over_many_versions_cannot_be_read` in [`blur.rs`](../crates/core/model/tests/blur.rs). `signs_under_a_weight_decay_are_few_valued` in [`digits.rs`](../crates/core/encoding/tests/encoder/digits.rs) shows the decay.

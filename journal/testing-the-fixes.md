@@ -20,6 +20,7 @@ Each test used the unchanged programs as real processes, repeated every find, an
 | QE | The fixes of the gate, the figures and the best version | `2805b5d9` | 5 |
 | QF | The fixes of the nodes and the agent | `2805b5d9` | 5 |
 | QG | The fixes of the Python package | `2805b5d9` | 9 |
+| QH | The sites' notes of other work, and the fixes of QE and QF | `b0920d25` | 5 |
 
 A few bugs were found twice. About half of the finds from Q on were caused by a fix, or were a gap in one. Most of those came from two fixes that were each tested alone, such as the check for a stale weight beside the site that only scores.
 

@@ -178,6 +178,15 @@ fn a_version_that_is_worse_on_the_same_sites_does_not_win_after_an_absence() {
 }
 
 #[test]
+fn the_sites_of_a_steep_first_round_get_no_gain_when_they_recur() {
+    let rig = after_figures(
+        None,
+        &[(4, 2.3), (5, 1.0), (5, 0.5), (5, 0.6), (4, 0.65), (4, 0.7), (4, 0.75), (4, 0.8)],
+    );
+    assert_eq!(best(&rig), 2);
+}
+
+#[test]
 fn going_back_to_before_a_site_joined_takes_its_jump_back() {
     let rig = after_figures(None, &[]);
     let (charter, sites) = (&study(&rig).charter.body, Vec::from_iter((0..5).map(name)));

@@ -111,7 +111,12 @@ impl Panel {
             self.is_sampled = false;
             return false;
         }
-        let mut scales = self.best.iter().map(|(_, scale)| scale).chain(&self.known_scales);
+        // A jump may have swallowed a true gain, which an older scale must not give to this version.
+        let gains_nothing = |scale: &&Scale| {
+            self.last_score.is_none_or(|last| rule.gain(scale.score_of(figure), last) <= 0.0)
+        };
+        let mut scales =
+            self.best.iter().map(|(_, scale)| scale).chain(self.known_scales.iter().filter(gains_nothing));
         if let Some(scale) = scales.find(|scale| scale.sites == sites) {
             self.scale = scale.clone();
             return false;

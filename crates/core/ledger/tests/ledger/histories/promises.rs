@@ -394,7 +394,11 @@ impl Ranking {
         let (mut link, mut has_jumped) = (last.link, false);
         if sites == last.sites {
             self.is_sampled = false;
-        } else if let Some(same) = best.into_iter().chain(recent).find(|it| it.sites == sites) {
+        } else if let Some(same) = best
+            .into_iter()
+            .chain(recent.into_iter().filter(|it| score_by(figure, it.link) >= last.score))
+            .find(|it| it.sites == sites)
+        {
             link = same.link;
         } else {
             self.is_sampled |= !lost.is_empty() && !gained.is_empty();
