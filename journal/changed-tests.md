@@ -1606,3 +1606,41 @@ Another reader went through the first reader's own changes, without running them
 | audit `scale.rs` | Yes. Sizes and assertions are the same; only the made-up log was mended. |
 | ledger `histories/mod.rs` (1da0a1c3) | **Slightly looser, rightly.** It excuses only sites that the root has just named, in the current era, which `OpenedSums::waive` exempts too. An older gap: the attacker's `waived` is never cleared, though the product's waiver lasts for one pass, so a leak of that site on a later pass is not seen. |
 | site `samples.rs` (since 79bb4641) | It exempts one more type, `line_index::Keyed`, described as a partial reader of a sampled type. Otherwise the same. |
+
+## For the later fixes after release 0.4.0
+
+A second reader, who wrote none of them, read the changes to existing tests, checkers and rigs in `c1c7f6c1..49d86f56`, without running them. No scenario or seed changed. The changes that are not listed here are mechanical, moved whole, or stricter.
+
+| Test or checker | As strict as before? |
+|---|---|
+| `check_episode.py` (`cap_restored`) | **Looser than the new rule needs.** Any such line now lifts `retry.one_cap` for its model, and nothing checks its value. It should demand an earlier version's cap, as `weights.rs` does. |
+| `weights.rs` in testing/checker | **Looser, as the product is.** A cap may return to a higher one of any earlier version, also [after an opened sum](bug-cap-of-an-undone-step.md). The sums under both caps must still hide each site. It does not limit the number of returns. |
+| dst `waivers.rs` | **Looser.** After going back, the root also signs for changed training, if any version has ever clipped a site. So a needless wait at an unclipped step passes in such a study. It should count only the versions that were undone. |
+| dst `retry.rs` | Stricter, since it closes both gaps of the table above. **Looser, rightly,** in that [a scoring round binds no later set](bug-scoring-round-binds-training.md). It takes the log's word on which sums had updates. |
+| dst `closing.rs` | The test was wrong, since it judged by an `inclusion` that had been amended to 0. It excuses only rounds that were invited under such an amendment. |
+| `a_numbered_variance_of_a_study_that_began_without_notes…` | **Looser.** It has the old case, but applies the fix itself. It would pass if the nodes' only call, in `unmask/base.rs`, were deleted. Only a run by hand has covered that call, which needs a test with a migrated charter. |
+| `test_a_flare_site_that_only_scores_has_a_figure` | **Changed workload.** It passes the new `--records`, and now checks the value. The old command still gives no figure, and another test demands that the site is told why. |
+| The test of a misspelled safeguard | **Was looser,** since it no longer went through `study sign`. It was restored in 4e79512c, which the reader checked too. |
+| The test of `ssh` inside a script | **Narrower.** It runs the real `ssh` on included files, which is the bug's own case, where the old one looked at any file's owner. It is now skipped without root. |
+| `a_waived_site_that_is_back_is_invited_to_balance_the_others` | **Deleted** in ade712f2, soon after it was added, and not listed. Only the case with named sums is left, which is the one that the tester found. It has since been put back. |
+| The test of an old series' last run | **Later, as the fix is.** The approval must end at the first invitation, and no longer at `approve`. It now also shows that the site does not train. |
+| `other_training.rs`; `a_repeated_step_is_zero_exactly…` | **Looser, as the product is.** A norm that clipped nobody or everybody both times needs no names, and nor does a step of zeros without blurring. The refusals are kept for mixed or unknown clipping, and for studies that blur. |
+| The two former expected failures in `heavy_sites.rs` | Yes for the cap, with the old weights and absences. Each allows the one round that its fix costs. |
+| `flips.rs` (metrics) | Yes, with a changed workload. A flip in every batch can now rightly never finish. It flips three times in each of two places, and demands three detections and no lost round. |
+| `an_old_disk_does_not_vote_beside_a_replica_that_missed_a_forced_start` | Yes. The new lease is cut to 12 s, and the steps and the assertion are the same. |
+| `a_long_absence_of_one_site_does_not_choose_the_best_version` | Yes. The figures are the same. Its versions now have different hashes, without which the figures were hidden. |
+| ledger `histories/promises.rs` | Yes. For a while it asked the product for the best version. It has its own rule again, though by the author of the product's. |
+| ledger `histories/mod.rs` | Stricter. A waiver now ends with its pass, which closes the gap of the table above. |
+| `check_episode.py`, `check_proofs.py` and `check_choices.py` otherwise | Yes. The new excuses need an outlier in round 1, a deleted version, a reinstated site or going back. Aborted retries and exits are judged more strictly. A record in which a program could not start fails without a verdict. |
+| The planted bug `StaleSecrets` | Yes. It now also switches off the new binding of secrets to the committee. The test that must catch it is unchanged. |
+| `safeguards.rs` | Yes. A revoked name's unknown key is still refused, now as not enrolled, and its old key is checked too. |
+| `test_open_memory.py` (250,000 tensors in place of 120,000) | Yes. The rules for the bounds are the same, and this is the size that first showed the bug. |
+| The other expected failures that lost their mark or moved to a narrower case | Yes. Their old cases are in passing tests. The attempts at equal shards and unnoticed ties were undone, and those two tests are as they were. |
+
+The same reader checked three earlier changes, all in 9b4ac5ce.
+
+| Test or checker | As strict as before? |
+|---|---|
+| `digits.rs` (signs under a decay) | **Looser, as the product is.** Six passing cases became one expected failure, under [an open bug](bug-blur-leaves-traces.md). The decays of 0.1 and 10 and the sums of four signs are no longer played, and should return with a fix. The cases that must not count as few-valued are kept, with one more. |
+| dst `waivers.rs` | Stricter. The root signs unchecked for a repeated step only in a study that has gone back. |
+| `test_archive.py` | Stricter. The old case is unchanged, and the new one has `..` in the archive's path. |

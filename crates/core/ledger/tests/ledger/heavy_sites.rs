@@ -381,6 +381,17 @@ fn a_heavy_newcomer_cannot_stop_a_retry_and_is_counted_in_the_next_version() {
 }
 
 #[test]
+fn a_waived_site_that_is_back_is_invited_to_balance_the_others() {
+    const WEIGHTS: [u32; 7] = [80, 60, 2, 2, 2, 2, 100];
+    let mut rig = long_study(7, 5, |_| {});
+    lose_a_sum(&mut rig, &WEIGHTS, 0..7);
+    rig.steer(Steering::AllowRetry(rig.waiver(&[6])));
+    deal(&mut rig, &WEIGHTS);
+    abort_as_lopsided(&mut rig, 0..6);
+    assert_eq!(Leader::new(0..7).next(&rig).1, Decision::Invite((0..7).map(name).collect()));
+}
+
+#[test]
 fn with_named_sums_a_waived_site_that_is_back_is_invited_to_balance_the_others() {
     const WEIGHTS: [u32; 7] = [80, 60, 2, 2, 2, 2, 100];
     let mut rig = long_study(7, 5, |charter| {
