@@ -35,6 +35,8 @@ A test of that (QE3) still got a new patient from two regions and the whole, and
 **What is left.** Records that change at one site go unnoticed if its weight stays, and their number changes by none or by many. [No rule can recognize nearly equal models](bug-nearly-equal-models.md). A loss changes smoothly with the model, so a rule would have to hide the figures of all models within some distance. A late step of training is as short as any such distance, so every round after a dropout would lose its figures.
 A version with named sums is recognized only by its file. Release 0.4.0 noted no keys, and only a study's latest figures. If one site is silent in one round and another in the next, the difference is of those two. The nodes see both sums in any case, and figures with silent sites are compared only in pairs. `audit verify` does not check the rule.
 
+[The rule on the named sums of two studies](bug-sums-of-two-studies.md) is applied only when a study starts. An independent test got a sixth site's two cases from two censuses in two ways. In one, that site enrolled just after the start of the second census, whose charter had no `sites`. In the other, both censuses were started before either had run.
+
 **The tests** are in [`test_subtracted_figures.py`](../python/tests/test_subtracted_figures.py), whose last is the expected failure, and in [the ledger's `figures_apart.rs`](../crates/core/ledger/tests/ledger/figures_apart.rs).
 
 **The cost.** A validation of a saved model has no figures if its sites differ in one or two from those of the round that trained on it. The same holds for a second census with a metric of the same name. So it does if the weights of only one or two sites have changed. Such a study must show the differing sites, or accept the risk.

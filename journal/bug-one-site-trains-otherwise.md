@@ -18,10 +18,26 @@ A retry in which a site is newly cut short stays closed, and the study goes on o
 
 These options were weighed on paper.
 
-**The tests** are in [`other_training.rs`](../crates/core/ledger/tests/ledger/other_training.rs), and in [`test_going_back.py`](../python/tests/test_going_back.py) on real processes.
+**Trainers that go by `time_left`.** An independent test of the fix (QH2) got a cosine of 0.9997 from a script that stopped at `task.time_left < 2`, and from a Flower client that heeded `config["time_left"]`. The package had noted only a reading of exactly 0.
+It now notes a trainer that has heeded the time, and has used at least half of it when it submits. A loop that stops because one more like piece does not fit has always used that much.
+To note every slow Flower client would make honest studies wait, and let three of them seem to hide a fourth. So the time is [a subclass of `float`](../python/wardround/_clock.py) that notices arithmetic and comparisons. A comparison that finds enough time does not count. Code that takes only an exact `float`, such as `yaml.safe_dump`, needs `float(...)` around it.
+[`test_cut_short.py`](../python/tests/test_cut_short.py) tests this on a clock that the script moves.
+
+**The tests** of the gate are in [`other_training.rs`](../crates/core/ledger/tests/ledger/other_training.rs), and in [`test_going_back.py`](../python/tests/test_going_back.py) on real processes.
 
 **The cost.** One small entry for each site that is cut short in a round. A small study with one or two such sites needs a waiver for them to repeat a step.
 
 **What is left.** The retry of a lost sum passes over a site that this sum had already cut short. Otherwise a study with one slow site would need the root after every sum that is too coarse, and the waiver would show the same. Only the nodes and `--validate` see the lost sum.
 Three or more such sites of like weights are taken to hide each other, though two may stop at the same batch twice. A trainer that does not use the Python package must set `cut_short` itself. A note is lost if its agent dies before delivering it, and its upload is counted all the same.
 `a_site_that_was_cut_short_in_a_lost_sum_is_not_shown_by_the_retry` shows the first case.
+
+The guess about `time_left` can be wrong (the rest of QH2). The expected failures in `test_cut_short.py` show the first three of these cases.
+
+- A trainer that the clock stops in the first half of its time is not noted.
+- Nor is a Flower client that only hands the number to compiled code, such as `timedelta`, or passes it on as text.
+- A trainer that computes with the number, or a script that reads it only to log it, is noted if it finishes all its work in the second half. It may then be taken to hide another site, or make a repeated step or a retry wait. `task.should_stop` needs no such guess.
+- Only what the submitting process of rank 0 does with the time is seen.
+- The package of 0.4.0 notes nothing, even for `should_stop`, and the agent accepts it.
+
+The note on local tensors is one bit, and the gate takes "other tensors" in both sums for the same ones (QH3). A site that had missed the round before trained with older tensors, lost its state folder, and repeated the step with the first model's. It showed at a cosine of 0.9996.
+The note should name the file that was used, or hold a keyed hash of it. That changes a signed message, and has not been tried. `test_a_site_that_had_older_local_tensors_and_then_none_is_not_shown_by_a_repeated_step` shows it.

@@ -1,5 +1,8 @@
 """`study restore` says beforehand whose protection it would cost."""
 
+import numpy as np
+
+import wardround
 from alliance import SITES
 from cluster import wait_for
 from known_issue import known_issue, promise
@@ -102,3 +105,42 @@ def test_a_site_that_is_cut_short_in_a_repeated_step_is_named_and_not_shown(mish
     assert (status["retry_wait"]["exposed"], status["retry_wait"]["changed_terms"]) == (["d"], "other_work")
     (mishaps.folder / "busy-d").unlink()
     mishaps.wait_for_version(goal)
+
+
+LOCAL_TRAINER = """
+import os, wardround
+for task in wardround.connect(samples=10):
+    if (os.environ["SITE"], task.version) != ("e", 1):
+        own = task.weights["own"] + 0.03125
+        task.submit({"w": task.weights["w"] + own, "own": own})
+"""
+
+
+@known_issue("one-site-trains-otherwise")
+def test_a_site_that_had_older_local_tensors_and_then_none_is_not_shown_by_a_repeated_step(mishaps):
+    mishaps.write("train.py", LOCAL_TRAINER)
+    first = {"w": np.zeros(4, np.float32), "own": np.zeros(1, np.float32)}
+    wardround.save_model(first, mishaps.folder / "local.safetensors")
+    mishaps.begin(
+        [*SITES, "d", "e"], quorum=4, model="local.safetensors", local=["own"], expected_training_s=600
+    )
+    mishaps.advance(3)
+    assert [len(line["sites"]) for line in mishaps.audit("saved")[-3:]] == [5, 4, 5]
+    sign = "charter.json --root root --out"
+    mishaps.run(f"study sign-restore {sign} back.json --from-version 2 --at-version 3")
+    mishaps.run(f"study sign-waiver {sign} same.json --at-version 4 --same-sites")
+    mishaps.operate("study restore back.json --waiver same.json")
+    for file in list((mishaps.folder / "e.state").rglob("local-*.safetensors")):
+        file.unlink()
+    goal = mishaps.allow(1)
+
+    def outcome() -> dict | None:
+        status = mishaps.status()
+        return status if status["retry_wait"] or status["version"] == goal else None
+
+    if wait_for(outcome, "a version or a wait")["version"] == goal:
+        steps = []
+        for version in 3, goal:
+            mishaps.operate(f"model get --version {version} --out {version}.safetensors")
+            steps.append(wardround.load_model(mishaps.folder / f"{version}.safetensors")["w"])
+        promise(np.allclose(*steps, atol=1e-3), f"the steps differ by one site's change: {steps}")

@@ -60,7 +60,8 @@ class Options:
 
 def config(task: Task) -> Config:
     """Flower's strategies call the round `server-round`, and its older examples `server_round`."""
-    time_left = {} if task.time_left is None else {"time_left": task.time_left}
+    left = task._clock.tell(was_asked=False)
+    time_left = {} if left is None else {"time_left": left}
     return {**task.settings, "server-round": task.step + 1, "server_round": task.step + 1, **time_left}
 
 
