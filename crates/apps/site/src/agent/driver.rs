@@ -103,6 +103,8 @@ struct RoundTasks {
     work_stopped: CancellationToken,
     /// Cancelled when the message last queued has its answer.
     last_message: Option<CancellationToken>,
+    /// If the site has sent a work note, this is cancelled when the nodes have taken it.
+    work_noted: Option<CancellationToken>,
     messages: UnderWay<Digest>,
     keeping_up: UnderWay<()>,
     upload: Option<AbortHandle>,
@@ -353,7 +355,15 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             Effect::Mask(job) => {
                 self.note_unopened_model().await;
                 let keeping = self.kept_upload.begin(job.round(), job.word_bytes()).await;
-                self.run_job(self.round.over.clone(), self.jobs.clone().mask(job, keeping));
+                let (masking, noted) = (self.jobs.clone().mask(job, keeping), self.round.work_noted.clone());
+                self.run_job(self.round.over.clone(), async move {
+                    let masked = masking.await?;
+                    // No upload is signed before the nodes have the note, so not even a restarted agent has one to offer.
+                    if let Some(noted) = noted {
+                        noted.cancelled().await;
+                    }
+                    Ok(masked)
+                });
             }
             Effect::Upload(outgoing) => self.upload(outgoing),
             // A proof that outlasts its round stops by itself, and its time still counts towards the next time box.
@@ -436,12 +446,17 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         }
         let (nodes, answered) = (self.nodes.clone(), CancellationToken::new());
         let previous = self.round.last_message.replace(answered.clone());
+        let noted = matches!(message, SiteMessage::NoteWork(_))
+            .then(|| self.round.work_noted.get_or_insert_default().clone());
         let task = self.spawn_until(self.round.over.clone(), async move {
             let _answered = answered.drop_guard();
             if let Some(previous) = previous {
                 previous.cancelled().await;
             }
             let verdict = Route::new(&nodes).insist(|link| link.send(&message)).await?;
+            if let (Some(noted), Ok(())) = (noted, &verdict) {
+                noted.cancel();
+            }
             let round = message.round();
             let refusal = verdict.inspect_err(|reason| warn!(round, "a message was refused: {reason}")).err();
             Ok(refusal.map(|reason| Input::Refused { round, reason }))
