@@ -125,6 +125,13 @@ impl OpenedTerms {
         (then != now || now == Some(ClippedSites::Mixed)) && self.may_train_otherwise(index, next)
     }
 
+    /// Whether format 8 opened and lost the sum at this index, and no retry has moved since. That format had no work notes,
+    /// so the retry's are taken for its own.
+    pub fn awaits_notes(&self, index: u32) -> bool {
+        index >= self.left
+            && matches!(self.sums.get(index as usize), Some(OpenedSum::Recorded { idle: None, .. }))
+    }
+
     /// The sites whose own training may set their updates apart in the difference of the sum at this index and the `next`.
     /// `weights` are those of the earlier sum, by enrolment number.
     ///
@@ -137,7 +144,8 @@ impl OpenedTerms {
         next: Option<&OtherWork>,
     ) -> BTreeSet<u32> {
         let usual = OtherWork::default();
-        let then = self.other_work.get(&index).unwrap_or(&usual);
+        let then = if self.awaits_notes(index) { next } else { self.other_work.get(&index) };
+        let then = then.unwrap_or(&usual);
         let differing = || weights.iter().filter(|&(&site, _)| then.may_differ(next, site));
         if !is_lopsided(differing().map(|(_, &weight)| weight)) {
             return BTreeSet::new();

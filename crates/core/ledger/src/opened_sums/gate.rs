@@ -88,8 +88,12 @@ impl OpenedSums {
         let clipped_evenly =
             charter.limits.clip_norm.applies_to_all() && (0..era.terms.sums.len()).any(is_even);
         if *other_work != OtherWork::default() {
-            let index = era.terms.sums.len() as u32;
-            era.terms.other_work.insert(index, other_work.clone());
+            let own = era.terms.sums.len() as u32;
+            for index in 0..=own {
+                if index == own || !is_zero && era.terms.awaits_notes(index) {
+                    era.terms.other_work.insert(index, other_work.clone());
+                }
+            }
         }
         era.terms.sums.push(OpenedSum::Recorded { period, cap, idle: Some(idle), training });
         // A sum of format 8 has no count. It takes that of the next sum that moves for good, or it would match every later one.

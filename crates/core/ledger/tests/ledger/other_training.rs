@@ -165,6 +165,36 @@ fn a_site_must_have_its_local_tensors_in_both_passes_or_in_neither() {
     }
 }
 
+#[test]
+fn a_sum_that_format_8_lost_takes_the_notes_of_its_first_retry() {
+    for sites in [3, 5, 12] {
+        for was_cut_short in [true, false] {
+            let mut rig = upgraded_after_a_lost_sum(sites);
+            for _ in 0..2 {
+                assert!(opens_with_notes(&mut rig, sites, &[1], was_cut_short));
+                rig.order(Decision::Abort(AbortReason::TooFewShares));
+            }
+            assert!(!opens_with_notes(&mut rig, sites, &[1, 2], was_cut_short));
+            assert_eq!(flaw_in_the_log(&mut rig), None);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: one-site-trains-otherwise")]
+fn a_site_that_is_first_cut_short_after_the_upgrade_is_not_shown_by_the_retry() {
+    let is_opened = opens_with_notes(&mut upgraded_after_a_lost_sum(5), 5, &[1], CUT_SHORT);
+    assert!(!is_opened, "known issue: one-site-trains-otherwise: the lost sum may have had the whole update");
+}
+
+fn upgraded_after_a_lost_sum(sites: usize) -> Rig {
+    let mut rig = Rig::signed_in_format_8(sites, sites, |_| {});
+    rig.update = 1e-4;
+    lose_a_sum(&mut rig, &WEIGHTS[..sites], 0..sites);
+    rig.upgrade();
+    rig
+}
+
 /// Whether the sum of so many `sites` is opened, if those `noting` say that they were cut short, or else lacked their tensors.
 fn opens_with_notes(rig: &mut Rig, sites: usize, noting: &[usize], was_cut_short: bool) -> bool {
     deal(rig, &WEIGHTS[..sites]);
