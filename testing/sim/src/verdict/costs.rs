@@ -262,6 +262,7 @@ mod tests {
             let mut costs = Costs { convicted: [site_name(1)].into(), ..Costs::default() };
             let (during_us, sealed) = (10_000_000..20_000_000, &invited[..sealed]);
             let round = Round { during_us, invited, sealed, lost_a_site: true, ..Round::default() };
+            costs.add(&record, &timeline, &[]);
             costs.charge_trainings(&incidents(&record, &timeline), &record, &[(1, round)].into());
             costs.trainings_lost_to_nodes()
         };
