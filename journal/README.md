@@ -429,12 +429,14 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [After a rejected model, a study that needs all its sites idled before each round](bug-bench-idles-every-round.md)
 - [After a restore, a paused study did not give the number for its waiver](bug-paused-study-hides-its-waiver.md)
 - [After a restore, a series' agents stayed with a later run](bug-series-stays-with-a-later-run.md)
+- [After an outage, a site's upload overtook its work note](bug-offer-overtakes-the-note.md)
 - [After going back, a forest's study could finish without all its trees](bug-forest-ends-short.md)
 - [After going back, a study with named sums asked for a waiver that could not help it](bug-waiver-omits-a-kept-site.md)
 - [After going back, the best version could be the untrained model](bug-best-is-the-untrained-model.md)
 - [After most machines are put back whole, `mend-logs` could join two histories](bug-restored-machines-reuse-ids.md)
 - [After one missed round, the largest hospital was never counted again](bug-heavy-site-never-returns.md)
 - [After the upgrade, a rule deleted a version that had reached its target under 0.4.0](bug-upgrade-forgets-a-target.md)
+- [After the upgrade, the retry of a sum that 0.4.0 had lost waited for the root](bug-old-sum-has-no-notes.md)
 - [An Arrow table's missing values were counted as a category](bug-arrow-nulls.md)
 - [An absent shown site made a worse version the best](bug-shown-site-spoils-the-best.md)
 - [An admission displaced another hospital, and old admissions undid renewals](bug-admissions-displace-members.md)

@@ -28,7 +28,7 @@ To note every slow Flower client would make honest studies wait, and let three o
 **The cost.** One small entry for each site that is cut short in a round. A small study with one or two such sites needs a waiver for them to repeat a step.
 
 **What is left.** The retry of a lost sum passes over a site that this sum had already cut short. Otherwise a study with one slow site would need the root after every sum that is too coarse, and the waiver would show the same. Only the nodes and `--validate` see the lost sum.
-Three or more such sites of like weights are taken to hide each other, though two may stop at the same batch twice. A trainer that does not use the Python package must set `cut_short` itself. A note is lost if its agent dies before delivering it, and its upload is counted all the same.
+Three or more such sites of like weights are taken to hide each other, though two may stop at the same batch twice. A trainer that does not use the Python package must set `cut_short` itself.
 `a_site_that_was_cut_short_in_a_lost_sum_is_not_shown_by_the_retry` shows the first case.
 
 The guess about `time_left` can be wrong (the rest of QH2). The expected failures in `test_cut_short.py` show the first three of these cases.
