@@ -14,7 +14,16 @@
 
 **Tried again with one proven report.** The ledger noted the set of every round that ended during its first pass, in four lines. This time there was no stall: the test passed, and so did the search for stalls.
 But of 45 studies with 4 to 12 sites and every quorum that leaves a site to spare, 17 then waited for the root after one dropout. Those are all that have fewer than three sites to spare, which is most real ones.
-The leak would also stay. A site's size changes little from one version to the next, so the reports of two *saved* versions show it as well, whenever that site is in only one of them. No retry rule covers those. We argued this last point, and did not measure it.
+The leak would also stay. A site's size changes little from one version to the next, so the reports of two *saved* versions show it as well, whenever that site is in only one of them. No retry rule covers those.
+
+**Tried for studies with three sites to spare (K116).** Before building that, we measured what it could hide. We trained the sepsis example on the real records for 40 versions without masks, took each site's size class, and left each site out of each version in turn.
+
+| Sites | Cases | Two saved versions' reports leave only the right class | The commonest class of one round is the right one |
+|---|---|---|---|
+| 5 | 195 | 68% | 76% |
+| 12 | 468 | 31% | 61% |
+
+So the nodes can mostly tell a site's class with no retry at all. The rule would leave two more hospitals out of each such retry and hide little, and we did not build it.
 
 **The planned fix.** There is none. It would take reports that the nodes can judge without seeing their exact counts.
 

@@ -25,8 +25,8 @@ class Cluster:
     ) -> None:
         self.folder = folder
         self.sites: dict[int, subprocess.Popen] = {}
-        self._program = shutil.which(os.environ.get("WARDROUND", "wardround"))
-        if self._program is None:
+        self.program = shutil.which(os.environ.get("WARDROUND", "wardround"))
+        if self.program is None:
             raise SystemExit("there is no `wardround` command; run `pip install .` in the repository's root")
         self._started: list[subprocess.Popen] = []
         self._dev_options = ["--replicas", replicas, "--sites", sites, "--study", study, *options]
@@ -36,7 +36,7 @@ class Cluster:
         ready = self.folder / "cluster" / "cluster.json"
         with contextlib.ExitStack() as on_failure:
             on_failure.push(self)
-            dev = self._start("dev", [self._program, "dev", "--dir", ready.parent, *self._dev_options])
+            dev = self._start("dev", [self.program, "dev", "--dir", ready.parent, *self._dev_options])
             wait_for(lambda: ready.exists() or dev.poll() is not None, "the cluster to start")
             if not ready.exists():
                 raise RuntimeError(f"the cluster did not start:\n{self.log('dev')}")
@@ -55,12 +55,12 @@ class Cluster:
 
     def start_site(self, number: int, trainer: Sequence[object], proxy: str | None = None) -> None:
         kit, state = self._layout["site_kits"][f"site-{number}"], self.folder / f"state-{number}"
-        command = [self._program, "site", "--kit", kit, "--state", state, "--", *trainer]
+        command = [self.program, "site", "--kit", kit, "--state", state, "--", *trainer]
         self.sites[number] = self._start(f"site-{number}", command, proxy)
 
     def start_dashboard(self, role: str = "operator") -> str:
         """Returns its first sign-in link. The later ones are in its log."""
-        self._start("dashboard", [self._program, "dashboard", "--kit", self._layout[f"{role}_kit"]])
+        self._start("dashboard", [self.program, "dashboard", "--kit", self._layout[f"{role}_kit"]])
         return wait_for(lambda: re.search(r"(http://\S+)\n", self.log("dashboard")), "the dashboard")[1]
 
     def kill_site(self, number: int) -> None:
@@ -136,7 +136,7 @@ class Cluster:
         return process
 
     def ask(self, *words: str) -> str:
-        command = [self._program, *words, "--kit", self._layout["operator_kit"]]
+        command = [self.program, *words, "--kit", self._layout["operator_kit"]]
         run = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
         if run.returncode != 0:
             raise RuntimeError(f"`wardround {' '.join(words)}` failed: {run.stderr}")
