@@ -46,6 +46,8 @@ next_task <- function(samples, last) {
 }
 
 evaluate <- function(task, labels, scores) {
+  if (length(labels) != length(scores) || !all(labels %in% 0:1)) stop("give one label for each score, as 0 or 1")
+  labels <- labels == 1
   loss <- -mean(log(ifelse(labels, scores, 1 - scores)))
   send(kind = "evaluation", round = task$round, records = length(labels), loss = loss,
        positives = sum(labels), negatives = sum(!labels), floats = c(scores[labels], scores[!labels]))

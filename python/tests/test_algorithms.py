@@ -151,6 +151,17 @@ def test_scaffold_reaches_the_pooled_optimum_although_a_site_drops_out_of_every_
     np.testing.assert_allclose(model["beta"], ridge, rtol=0, atol=1e-6)
 
 
+def test_scaffold_forgets_the_control_of_a_site_that_has_left(patients):
+    keys = {"model": {"beta": np.zeros(14)}, "max_abs_update": 1, "max_samples": 10**6, "rounds": 70}
+    keys |= {"accepted_risks": ["changing_sites"], "clip_norm": "none"}
+    script = SCAFFOLD.replace("task.round % 4 + 1 != site", "site != 1 or task.version < 2")
+    model, _, saved = run(script, patients, keys | scaffold.terms(14, SITES))
+    assert [len(saved[at]["sites"]) for at in (1, -1)] == [SITES, SITES - 1]
+    inputs, _, labels = joined([patients[0], *patients[2:]])
+    ridge = np.linalg.solve(inputs.T @ inputs + len(labels) * np.eye(14), inputs.T @ labels)
+    np.testing.assert_allclose(model["beta"], ridge, rtol=0, atol=1e-6)
+
+
 def test_boosted_trees_are_those_that_xgboost_grows_on_the_pooled_records(stays):
     """TREES=200x6 grows a whole forest, which must also score as one from XGBoost's own bins does."""
     count, depth = map(int, os.environ.get("TREES", "8x3").split("x"))

@@ -80,6 +80,10 @@ def test_a_script_that_hands_the_time_to_compiled_code_is_noted(model):
     assert is_noted(model, SCRIPT, *BY_TIMEDELTA)
 
 
+def test_so_it_is_if_it_has_first_found_that_time_to_be_enough(model):
+    assert is_noted(model, SCRIPT, "datetime.timedelta(seconds=max(left(), 1))", *BY_TIMEDELTA[1:])
+
+
 @known_issue("one-site-trains-otherwise")
 def test_a_flower_client_that_hands_the_time_to_compiled_code_is_noted(model):
     promise(is_noted(model, FLOWER, *BY_TIMEDELTA), "it was cut short, and is not noted")

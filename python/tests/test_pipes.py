@@ -119,6 +119,19 @@ def test_the_example_in_r_learns():
     assert json.loads(Path("trial/example.history.jsonl").read_text().splitlines()[-1])["auroc"] > 0.85
 
 
+def test_the_example_in_r_takes_labels_of_0_and_1_as_it_does_logical_ones_and_refuses_others():
+    functions = (ROOT / "examples/r/train.R").read_text().split("evaluate <- ")[1].split("submit <- ")[0]
+
+    def sent(labels):
+        call = f"evaluate(list(round = 1), {labels}, c(0.1, 0.7, 0.4, 0.9))"
+        Path("try.R").write_text(f"send <- function(...) print(list(...))\nevaluate <- {functions}{call}")
+        return subprocess.run(["Rscript", "try.R"], capture_output=True, text=True)
+
+    assert "0.7 0.9 0.1 0.4" in sent("c(0, 1, 0, 1)").stdout == sent("c(F, T, F, T)").stdout
+    for labels in "c(1, 2, 1, 2)", "c(0, 1, NA, 1)", "c(0, 1)":
+        assert "one label for each score" in sent(labels).stderr
+
+
 def test_an_infinite_loss_costs_the_example_in_r_only_that_figure():
     os.mkdir("r"), os.chdir("r")
     subprocess.run(command("init"), check=True)

@@ -198,6 +198,23 @@ def test_scaffold_refuses_shards_before_it_spoils_a_version(model):
         assert "sharded=False" in agent.receive()["message"]
 
 
+def test_scaffold_keeps_the_control_that_was_counted_if_ranks_share_its_folder(model):
+    script = """
+        from wardround.algorithms import scaffold
+        for task in wardround.connect(samples=1):
+            for turn in range(3):
+                if turn == rank:
+                    scaffold.correction(task, [1 + rank], samples=1, site=0, folder="controls")
+                barrier()
+            task.submit(moved(task))
+    """
+    with ranks(script) as agent:
+        agent.give(model, sums={name: {"shape": [3], "limit": 1e9} for name in ("control", "control_change")})
+        sent = {json.loads(agent.stream.readline())["name"]: agent.stream.read(24) for _ in range(2)}
+    [stored] = Path("controls").glob("control-*")
+    assert stored.read_bytes()[32:] == sent["control_change"][:16]
+
+
 def test_a_child_of_rank_0_may_submit_sums_before_the_other_ranks_have_come(model):
     script = """
         if rank:

@@ -17,7 +17,8 @@ class Pooled(dict):
 def next_total(folder):
     """What the sites get next, if only site 0 has upgraded and no gradient changes."""
     sent, array = {}, {"shape": [5], "limit": 1e9}
-    task = SimpleNamespace(_adds_up_ranks=False, study="a", version=4, round=5, add=sent.update)
+    task = SimpleNamespace(study="a", version=4, step=4, round=5, add=sent.update)
+    task._adds_up_ranks, task._rank = False, 0
     task.sums = {"control": array, "control_change": array}
     task.pooled = Pooled(control=3 * TOTAL, control_change=np.zeros(5))
     scaffold.correction(task, [1.0], samples=10, site=0, folder=folder)

@@ -15,6 +15,8 @@ class Clock:
     def __init__(self, deadline: float | None) -> None:
         self._deadline = deadline
         self._at_first = self.left()
+        self._was_asked = False
+        self.left_at_last_look = 0.0
         self.readings_that_count = 0
 
     def left(self) -> float | None:
@@ -22,14 +24,19 @@ class Clock:
 
     def tell(self, *, was_asked: bool) -> float | None:
         left = self.left()
+        self._was_asked |= was_asked
         return None if left is None else Reading(left).of(self, was_asked)
 
     def may_have_ended_training(self) -> bool:
-        """A loop that stops because one more like piece does not fit has used at least half of its time."""
+        """A loop that stops because one more like piece does not fit has used at least half of its time.
+
+        A script that has asked and looked only early does not watch the clock, but may have planned by it.
+        """
         left = self.left()
         if left is None or self._at_first is None:
             return False
-        return self.readings_that_count > 0 and left <= self._at_first / 2
+        may_have_planned = self._was_asked and self.left_at_last_look > (self._at_first + left) / 2
+        return (self.readings_that_count > 0 or may_have_planned) and left <= self._at_first / 2
 
 
 class Reading(float):
@@ -59,6 +66,7 @@ class Reading(float):
     def _count(self, counts: bool) -> None:
         if self._clock is not None:
             self._clock.readings_that_count += counts - self._counts
+            self._clock.left_at_last_look = self._clock.left() or 0.0
         self._counts = counts
 
 

@@ -71,6 +71,7 @@ def _next_task(source: _Source, samples: int, sharded: bool) -> Task | None:
     task.pooled = pooled_from(model.pooled)
     task.scoring = message.get("scoring", False)
     task._adds_up_ranks = sharded and turn.has_ranks
+    task._rank = source.rank if isinstance(source, OtherRank) else 0
     task._copied = message.get("copied", ())
     return task
 

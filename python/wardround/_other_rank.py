@@ -21,6 +21,7 @@ class OtherRank:
             # `srun --unbuffered` could put this rank's prints into the middle of one of rank 0's lines.
             os.dup2(2, 1)
         give_up_input()
+        self.rank = meeting.rank
         self._meeting = meeting
         self._link: Link | None = None
         self._lock = threading.Lock()

@@ -4,7 +4,8 @@ The shared control is the total of each site's last counted control. Beside it g
 that names that control, so a site whose update was lost knows that, and the two never fall out of step.
 
 A site may lack the control that its note names, as it does after the study has gone back. It then makes
-all notes negative, and in the next round all sites begin their controls afresh.
+all notes negative, and in the next round all sites begin their controls afresh. Only its owner can take a
+control out of the total, so they do the same once a site has stayed away for long.
 """
 
 from __future__ import annotations
@@ -33,6 +34,8 @@ log = logging.getLogger("wardround")
 _CONTROL = Kind("a control", b"", ".f64")
 # After a restore, a round's number begins with the time, and its last six digits go on counting.
 _ROUNDS = 10**6
+# In so few versions do the sites begin afresh only because one of them has not been drawn.
+_NEEDLESS_RESTARTS = 1e-3
 
 
 def terms(parameters: int, sites: int, limit: float = 1e9) -> dict[str, Any]:
@@ -67,17 +70,23 @@ def correction(
     note = round(total[notes + site])
     new_note = _new_note(task, limit, unlike=note)
     old = _load(_path(folder, note), notes) if note else np.zeros(notes)
+    if task._rank:
+        # Rank 0's control is the one that counts. Another rank needs its own only if it cannot read that.
+        folder = Path(folder, f"rank-{task._rank}")
+        old = _load(_path(folder, note), notes) if old is None else old
     _store(new, _path(folder, new_note), keeping=_path(folder, note))
     change = np.zeros(length)
-    if old is None:
-        log.warning("%s lacks the control of version %d, so all sites begin afresh", folder, task.version)
+    if _has_a_site_left(task, total[notes:], Path(folder, "notes.f64")) or old is None:
+        cause = f"{folder} lacks its control" if old is None else "a site has stayed away"
+        log.warning("at version %d, %s, so all sites begin afresh", task.version, cause)
         # Nobody uses this total. Without noise it could show one site's part.
         change[:notes] = np.random.default_rng(list(_checksum(new))).uniform(-limit, limit, notes)
         # A site with release 0.4.0 reads only its own note, and must not take the noise for a control.
         change[notes:] = -math.floor(limit)
     else:
         change[:notes], change[notes + site] = new - old, new_note - note
-    task.add(control=total, control_change=change)
+    if not task._rank:
+        task.add(control=total, control_change=change)
     _contributors.join(task)
 
     if (aborted := _aborted_rounds(task)) >= 2 and aborted % 2 == 0:
@@ -102,6 +111,22 @@ def _total(pooled: wardround.Pooled, notes: int) -> Floats:
             "release 0.4.0; sign a new study, and give each site its own number"
         )
     return total
+
+
+def _has_a_site_left(task: wardround.Task, notes: Floats, path: Path) -> bool:
+    """Whether a note has stood for longer than drawing the sites would explain. `path` says since when."""
+    stored = _load(path, 2 * len(notes))
+    since = np.full(len(notes), float(task.step))
+    if stored is not None and len(stored) == 2 * len(notes):
+        seen, first_seen = stored.reshape(2, -1)
+        since = np.where(seen == notes, np.minimum(first_seen, since), since)
+    _write(np.append(notes, since), path)
+    holders = np.count_nonzero(notes)
+    absent = holders - _contributors.count(task.pooled) if task.pooled else 0
+    if not 0 < absent < holders:
+        return False
+    versions = task.step - since[notes != 0].min()
+    return bool(holders * (absent / holders) ** versions < _NEEDLESS_RESTARTS)
 
 
 def _aborted_rounds(task: wardround.Task) -> int:
@@ -143,8 +168,12 @@ def _store(control: Floats, path: Path, keeping: Path) -> None:
     for stale in {*path.parent.glob("control-*.f64"), *path.parent.glob("control-*.npy")}:
         if stale.stem not in (keeping.stem, path.stem):
             stale.unlink(missing_ok=True)
+    _write(control, path)
+
+
+def _write(values: Floats, path: Path) -> None:
     with replacing(path, _CONTROL) as file:
-        file.write(_checksum(control) + control.tobytes())
+        file.write(_checksum(values) + values.tobytes())
 
 
 def _checksum(control: Floats) -> bytes:

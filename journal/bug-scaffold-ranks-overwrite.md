@@ -1,0 +1,13 @@
+# SCAFFOLD's ranks overwrote the control that was counted
+
+**Who found it.** An independent test of the clients (ZC6).
+
+**How it showed.** Two ranks shared one `folder`, and their gradients differed by noise, as they do with dropout. The model's distance from the pooled fit grew to 0.13 in 50 versions, where the untrained model has 0.16.
+
+**The cause.** Rank 0's control was sent, but the last rank's was stored. The next round thus took a control out of the total that had never been added.
+
+**The fix.** Only rank 0 adds a control, and writes into the folder itself. Another rank reads that one, and keeps its own in a subfolder in case it runs on another machine.
+
+**The test.** `test_scaffold_keeps_the_control_that_was_counted_if_ranks_share_its_folder` in [`test_ranks.py`](../python/tests/test_ranks.py).
+
+**The cost.** Rank 0 must be among the ranks that call `correction`.
