@@ -46,7 +46,13 @@ def test_no_sum_is_opened_from_which_one_of_two_heavy_sites_could_read_the_other
 
 def test_the_weight_of_sites_that_did_not_move_hides_nobody(scripted):
     scripted.open(f"if site < 3: {SMALL_STEPS}", samples=[4000, 3, 3, 1000, 1000])
-    assert is_kept_closed(scripted, "sign-cap", least_weight_cap=4)
+    assert is_kept_closed(scripted, "sign-cap", least_weight_cap=27)
+
+
+def test_idle_sites_lower_the_cap_as_far_as_the_root_has_signed_for_if_that_is_enough(scripted):
+    scripted.open(f"if site < 3: {SMALL_STEPS}", samples=[4000, 3, 3, 1000, 1000])
+    assert scripted.saves(1, least_weight_cap=4)
+    assert scripted.audit("saved")[0]["weight_cap"] == 4
 
 
 def test_a_shown_site_that_only_scores_leaves_the_others_their_weights(scripted):

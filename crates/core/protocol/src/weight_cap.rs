@@ -84,6 +84,25 @@ impl Charter {
         (self.forbids_lopsided_sums() && is_lopsided(weights)).then_some(third_heaviest)
     }
 
+    /// The same for the weights that are left at worst beside idle sites. Nobody can name an idle site to have it mended. So
+    /// if the root has not signed for the needed cap, the least one that it has signed for is taken, provided that it is enough.
+    pub fn cap_beside_idle_sites(
+        &self,
+        cap: Option<u32>,
+        weights: &[u32],
+        permit: Option<&CapPermit>,
+    ) -> Option<u32> {
+        let needed = self.needed_cap(cap, weights.iter().copied())?;
+        Some(match self.check_cap(needed, permit) {
+            Err(CapObstacle::BelowLeast { least_weight_cap: least })
+                if !self.is_lopsided(Some(least), weights.iter().copied()) =>
+            {
+                least
+            }
+            _ => needed,
+        })
+    }
+
     /// The weights that call for a lower cap, among those of sites whose sum had to stay closed. They are all of them if
     /// those are lopsided. Otherwise some did not move, which at worst were the next after the heaviest.
     pub fn lopsided_among(

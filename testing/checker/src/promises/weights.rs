@@ -18,6 +18,7 @@ pub fn check(run: &Run, found: &mut Findings) {
     // For each step, its opened sums and the sites that waivers name.
     let mut sums: BTreeMap<u64, (Vec<WeightedSum>, BTreeSet<&str>)> = BTreeMap::new();
     let mut sealed: &[String] = &[];
+    let mut cap_of_version = BTreeMap::from([(0, u64::MAX)]);
     for line in &run.log.lines {
         let (cap, seq) = (cap_of_step.get(&step).copied().unwrap_or(lowest), line.seq);
         match &line.event {
@@ -61,8 +62,9 @@ pub fn check(run: &Run, found: &mut Findings) {
                 require!(
                     found,
                     "weights.cap_called_for",
-                    before.is_some_and(|&last| last <= lowest)
-                        && cap_of_step.range(..step).any(|(_, &cap)| cap == lowest),
+                    cap_of_version.values().next_back() == Some(&lowest)
+                        || before.is_some_and(|&last| last <= lowest)
+                            && cap_of_step.range(..step).any(|(_, &cap)| cap == lowest),
                     "line {seq} does not go back to an earlier version's cap"
                 );
                 // Sums under two caps must still hide each site, which is checked when the second is opened.
@@ -123,10 +125,14 @@ pub fn check(run: &Run, found: &mut Findings) {
                 sums.entry(step).or_default().1.clear();
                 (step, is_waived) = (step + 1, false);
                 step_of_version.insert(saved.version, step);
+                cap_of_version.insert(saved.version, cap);
             }
             Event::Restored { version, from_version } => {
                 step = step_of_version.get(from_version).copied().unwrap_or(0);
                 step_of_version.insert(*version, step);
+                cap_of_version.extend(
+                    cap_of_version.range(..=from_version).next_back().map(|(_, &cap)| (*version, cap)),
+                );
             }
             _ => {}
         }

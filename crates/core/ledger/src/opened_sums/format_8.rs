@@ -34,6 +34,7 @@ impl OpenedSums {
         trainer_settings: &str,
         charter: &Charter,
     ) {
+        (0..self.setbacks.len()).for_each(|index| self.note_origin(index, self.likely_origin_of(index)));
         let last = self.eras.len() - 1;
         let unrecorded = |clipping: Option<Clipping>| OpenedSum::Unrecorded {
             may_be_cut: charter.read_from.is_some() && clipping.is_some_and(|it| it.is_fixed),

@@ -46,6 +46,16 @@ pub(crate) struct OpenedSums {
     refused: Since9<Option<RefusedSum>>,
     /// What a version from the last opened sum would mean.
     last_step: Since9<StepKind>,
+    /// By their indices, the versions whose origin is another than that of the version before them.
+    origins: Since9<BTreeMap<usize, Origin>>,
+}
+
+/// The sum that made a version. It is the last of the era before only until that step is repeated.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Origin {
+    /// Its index among the sums of its era.
+    sum: u32,
+    weight_cap: Option<u32>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -80,6 +90,7 @@ impl OpenedSums {
             last_learned: Since9::default(),
             refused: Since9::default(),
             last_step: Since9::default(),
+            origins: Since9::default(),
         }
     }
 
@@ -122,14 +133,14 @@ impl OpenedSums {
 
     /// Takes the forecast that the saved round has learned, and returns the one with which to go on. They differ only
     /// after a restore, when the next era already has opened sums.
-    pub fn note_saved(&mut self, mut learned: Forecast) -> Forecast {
+    pub fn note_saved(&mut self, mut learned: Forecast, format: Format) -> Forecast {
         self.newest_era().terms.leave();
-        let next = if *self.last_step == StepKind::Postponed {
-            self.newest()
+        let (origin, next) = if *self.last_step == StepKind::Postponed {
+            (self.origin(), self.newest())
         } else {
-            self.end_era(learned.plan.clipping)
+            (self.eras[self.newest()].last_sum(), self.end_era(learned.plan.clipping))
         };
-        self.add_version(next);
+        self.add_version(next, origin, format);
         if let Some(earlier) = self.eras[next].clipping {
             learned.plan.clipping = learned.plan.clipping.retracing(earlier);
         }
@@ -159,7 +170,7 @@ impl OpenedSums {
         if !format.is_8() {
             self.newest_era().terms.leave();
         }
-        self.add_version(self.past_still_steps(self.era_number(index)));
+        self.add_version(self.past_still_steps(self.era_number(index)), self.origin_of(index), format);
         let learned = if format.is_8() { Clipping::default() } else { *self.last_learned };
         Forecast::with_clipping(self.eras[self.newest()].clipping.unwrap_or(learned))
     }
@@ -174,8 +185,8 @@ impl OpenedSums {
     }
 
     /// The newest model has been listed again, under a new number.
-    pub fn note_renumbered(&mut self) {
-        self.add_version(self.newest());
+    pub fn note_renumbered(&mut self, format: Format) {
+        self.add_version(self.newest(), self.origin(), format);
     }
 
     /// Takes the root's waiver for the newest version. Returns the time of the restore from a backup, if it ends one.
@@ -219,10 +230,11 @@ impl OpenedSums {
     /// If it has gone back to its first model, they are those of its first step.
     pub fn kept_sites(&self, charter: &Charter) -> Option<&SiteSet> {
         let has_saved = self.eras.len() > 1;
-        self.eras[self.newest().saturating_sub(1)]
-            .opened
-            .last()
-            .filter(|_| has_saved && charter.keeps_its_sites())
+        let sites = match self.newest().checked_sub(1) {
+            Some(before) => self.eras[before].opened.get(self.origin().sum as usize),
+            None => self.eras[0].opened.last(),
+        };
+        sites.filter(|_| has_saved && charter.keeps_its_sites())
     }
 
     /// The sites of each sum that was opened on the version at this index, or on another of its era.
@@ -256,21 +268,52 @@ impl OpenedSums {
         index.wrapping_sub(self.setbacks[index])
     }
 
-    fn add_version(&mut self, era: usize) {
+    fn origin(&self) -> Origin {
+        self.origin_of(self.setbacks.len() - 1)
+    }
+
+    fn origin_of(&self, index: usize) -> Origin {
+        let recorded = self.origins.range(..=index).next_back();
+        recorded.map_or_else(|| self.likely_origin_of(index), |(_, &it)| it)
+    }
+
+    /// Format 8 recorded no origins, and took the last sum of the era before.
+    fn likely_origin_of(&self, index: usize) -> Origin {
+        self.era_number(index).checked_sub(1).map(|before| self.eras[before].last_sum()).unwrap_or_default()
+    }
+
+    fn add_version(&mut self, era: usize, origin: Origin, format: Format) {
+        if !format.is_8() {
+            *self.weights.has_tried_return &= origin.weight_cap == self.origin().weight_cap;
+            self.note_origin(self.setbacks.len(), origin);
+        }
         *self.refused = None;
         *self.weights.sitting_out = SiteSet::default();
         self.setbacks.push(self.setbacks.len().wrapping_sub(era));
     }
+
+    fn note_origin(&mut self, index: usize, origin: Origin) {
+        if self.origins.values().next_back() != Some(&origin) {
+            self.origins.insert(index, origin);
+        }
+    }
 }
 
 impl Era {
+    fn last_sum(&self) -> Origin {
+        Origin { sum: self.opened.len().saturating_sub(1) as u32, weight_cap: self.weight_cap }
+    }
+
     fn outdate(&mut self) {
         self.outdated = self.opened.len() as u32;
         self.weights.clear();
     }
 }
 
-fn numbers<'a>(sites: impl IntoIterator<Item = &'a Name>, roster: &Roster) -> impl Iterator<Item = u32> {
+pub(crate) fn numbers<'a>(
+    sites: impl IntoIterator<Item = &'a Name>,
+    roster: &Roster,
+) -> impl Iterator<Item = u32> {
     sites.into_iter().filter_map(|site| Some(roster.get(site)?.number))
 }
 
@@ -306,7 +349,7 @@ mod tests {
         let mut sums = OpenedSums::new();
         for step in 0..50_000 {
             sums.newest_era().opened.push((0..10).filter(|&site| (step, site) != (700, 3)).collect());
-            sums.note_saved(Forecast::default());
+            sums.note_saved(Forecast::default(), Format::NEWEST);
         }
         assert!(codec::encode(&sums).len() < 100);
         assert_eq!(

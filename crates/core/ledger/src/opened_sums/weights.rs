@@ -39,8 +39,12 @@ pub(super) struct Weights {
     fall_undone_at: Since9<Option<usize>>,
     /// The last fall that was taken back had been made for a cohort, before its sites had delivered.
     doubts_cohorts: Since9<bool>,
-    /// The heavy sites for which the cap has fallen in vain again. They are not invited until the next version.
+    /// The sites whose coming or going has had the cap fall in vain again. They are not invited until the next version.
     pub sitting_out: Since9<SiteSet>,
+    /// The cohort, or the sites that had delivered, for which the cap last fell.
+    fell_for: Since9<SiteSet>,
+    /// An earlier cap has been brought back for a cohort, and no version has been saved under it since.
+    pub has_tried_return: Since9<bool>,
 }
 
 impl Weights {
@@ -81,13 +85,18 @@ impl OpenedSums {
         charter: &Charter,
         roster: &Roster,
     ) -> Result<(), CapObstacle> {
-        charter.check_cap(cap, self.weights.permit.as_ref().map(|permit| &permit.body))?;
+        charter.check_cap(cap, self.permit())?;
         let sites = Vec::from_iter(self.protected_sites(charter, roster).into_iter().flatten().cloned());
         if sites.is_empty() { Ok(()) } else { Err(CapObstacle::SumOpened { version, sites }) }
     }
 
-    /// The cap must have passed [`Self::check_cap`].
-    pub fn lower_cap(&mut self, cap: u32) {
+    pub fn permit(&self) -> Option<&CapPermit> {
+        self.weights.permit.as_ref().map(|permit| &permit.body)
+    }
+
+    /// Lowers the cap for these `sites`. It must have passed [`Self::check_cap`].
+    pub fn lower_cap(&mut self, cap: u32, sites: SiteSet) {
+        *self.weights.fell_for = sites;
         self.newest_era().weight_cap = Some(cap);
         self.weights.cap = Some(capped(cap, self.weights.cap));
         *self.weights.fell_at = self.setbacks.len();
@@ -111,6 +120,17 @@ impl OpenedSums {
         rises
     }
 
+    /// Brings back the cap from before an absence, if a cohort with these declared weights allows it. Returns whether it did.
+    ///
+    /// This only spares the round that [`Self::restore_cap`] would cost. Once it has been in vain, it is not tried again.
+    pub fn return_cap(&mut self, weights: &[u32], charter: &Charter) -> bool {
+        let is_free = self.eras[self.newest()].opened.is_empty() && !*self.weights.has_tried_return;
+        let earlier = self.cap_before_an_absence(weights, None, charter);
+        let Some(earlier) = earlier.filter(|&cap| is_free && cap != self.weights.cap) else { return false };
+        (self.weights.cap, *self.weights.has_tried_return) = (earlier, true);
+        true
+    }
+
     /// Whether a lopsided cohort lowers the cap. Once that has been in vain, only the sites that deliver do.
     pub fn lowers_cap_for_cohorts(&self) -> bool {
         !*self.weights.doubts_cohorts
@@ -119,46 +139,33 @@ impl OpenedSums {
     /// Goes back to the cap of the last version, if the sites that have delivered do not need another, and the change would
     /// show one of them. It was then made for sites that are not counted. Returns whether it did.
     ///
-    /// One site could have the cap swing for ever. So a second fall on one version is taken back only if a heavy site of the
-    /// `cohort` is missing from the `sum`, and that site then sits out.
-    pub fn restore_cap(
-        &mut self,
-        sum: &ReviewedSum,
-        cohort: &BTreeMap<u32, u32>,
-        charter: &Charter,
-        roster: &Roster,
-    ) -> bool {
+    /// The same goes for [the cap from before an absence](Self::cap_before_an_absence). The first model has no cap.
+    ///
+    /// One site could have the cap swing for ever. So a second fall on one version is taken back only if some site has come
+    /// or gone since, and that site then sits out.
+    pub fn restore_cap(&mut self, sum: &ReviewedSum, charter: &Charter, roster: &Roster) -> bool {
         let &ReviewedSum { weights: ref counted, idle, .. } = sum;
-        let Some(before) = self.newest().checked_sub(1) else { return false };
-        let (then, now, versions) = (self.eras[before].weight_cap, self.weights.cap, self.setbacks.len());
-        let has_fallen = capped(u32::MAX, now) < capped(u32::MAX, then);
+        let (then, now, versions) = (self.origin().weight_cap, self.weights.cap, self.setbacks.len());
         let weights = Vec::from_iter(counted.values().copied());
         if !self.eras[self.newest()].opened.is_empty() {
             return self.restore_cap_beside_opened_sums(then, sum, charter, roster);
         }
-        if let Some(earlier) = self.cap_before_an_absence(before, &weights, idle, charter) {
-            if earlier == now {
-                return false;
-            }
-            if versions >= 2usize.saturating_pow(*self.weights.rises) {
-                (self.weights.cap, *self.weights.rises) = (earlier, *self.weights.rises + 1);
-                return true;
-            }
-        }
-        if !charter.should_keep_cap(then, now, &weights, idle) {
-            return false;
-        }
+        let due = self
+            .cap_before_an_absence(&weights, Some(idle), charter)
+            .or_else(|| charter.should_keep_cap(then, now, &weights, idle).then_some(then));
+        let Some(due) = due.filter(|&due| due != now) else { return false };
+        let has_fallen = capped(u32::MAX, now) < capped(u32::MAX, due) && *self.weights.fell_at == versions;
         if has_fallen && *self.weights.fall_undone_at == Some(versions) {
-            let is_missing =
-                |site: &u32| !counted.contains_key(site) && !self.weights.sitting_out.contains(*site);
-            let heavy = cohort.iter().filter(|&(_, &weight)| capped(weight, now) < weight);
-            let missing = Vec::from_iter(heavy.map(|(&site, _)| site).filter(is_missing));
-            if missing.is_empty() {
+            let swinging = self.sites_that_swing_the_cap(counted);
+            if swinging.is_empty() {
                 return false;
             }
-            self.weights.sitting_out.extend(missing);
+            self.weights.sitting_out.extend(swinging);
         }
-        (self.weights.cap, *self.weights.fell_at) = (then, versions);
+        self.weights.cap = due;
+        if due == then {
+            *self.weights.fell_at = versions;
+        }
         if has_fallen {
             *self.weights.fall_undone_at = Some(versions);
             // A fall during such doubt was for a site that did deliver. Its next cohort must be believed, or it would
@@ -166,6 +173,18 @@ impl OpenedSums {
             *self.weights.doubts_cohorts = !*self.weights.doubts_cohorts;
         }
         true
+    }
+
+    /// The heavy sites for which the cap fell and that are not `counted`, or else the counted ones that it fell without.
+    fn sites_that_swing_the_cap(&self, counted: &BTreeMap<u32, u32>) -> Vec<u32> {
+        let Weights { cap, dealt, fell_for, sitting_out, .. } = &self.weights;
+        let has_swung = |&site: &u32| {
+            counted.contains_key(&site) != fell_for.contains(site) && !sitting_out.contains(site)
+        };
+        let (come, mut gone): (Vec<u32>, Vec<u32>) =
+            dealt.keys().copied().filter(has_swung).partition(|site| counted.contains_key(site));
+        gone.retain(|site| capped(dealt[site], *cap) < dealt[site]);
+        if gone.is_empty() { come } else { gone }
     }
 
     /// The same where the sites for which the cap changed are in an earlier sum on this model. They can hide what the two
@@ -201,17 +220,18 @@ impl OpenedSums {
         self.weights.sitting_out.contains(site)
     }
 
-    /// The highest cap of an earlier version that these weights allow, and that the sum saved in era `before` did not. It is
+    /// The highest cap of an earlier version that these weights allow, and that the last saved sum did not. It is
     /// set only if the cap could not [rise](Self::raise_cap) later, so that this is the one chance.
     ///
     /// The sites that move have changed anyway, and their sum under the low cap would show as much beside that earlier version.
+    /// Without a count of `idle` sites, it takes that of the last sum.
     fn cap_before_an_absence(
         &self,
-        before: usize,
         weights: &[u32],
-        idle: u32,
+        idle: Option<u32>,
         charter: &Charter,
     ) -> Option<Option<u32>> {
+        let before = self.newest().checked_sub(1)?;
         let last = &self.eras[before];
         let (low, sites) = (last.weight_cap?, last.opened.last()?);
         let &OpenedSum::Recorded { period, idle: Some(last_idle), .. } = last.terms.sums.last()? else {
@@ -222,7 +242,12 @@ impl OpenedSums {
             Vec::from_iter(counted.filter_map(|&site| self.weights.history.weight(site, period)));
         let caps = BTreeSet::from_iter(self.eras.distinct(0..before).map(|era| era.weight_cap));
         let suits = |&cap: &Option<u32>| {
-            charter.should_return_to_cap(cap, low, (&last_weights, last_idle), (weights, idle))
+            charter.should_return_to_cap(
+                cap,
+                low,
+                (&last_weights, last_idle),
+                (weights, idle.unwrap_or(last_idle)),
+            )
         };
         caps.into_iter().filter(suits).max_by_key(|&cap| capped(u32::MAX, cap))
     }

@@ -6,10 +6,10 @@ use wardround_identity::Name;
 use wardround_plan::{ClippedSites, Clipping, Forecast};
 use wardround_protocol::release::Format;
 use wardround_protocol::{AbortReason, Event, Training, heaviest_three};
-use wardround_secagg::retry::Rule;
+use wardround_secagg::retry::{Rule, SiteSet};
 
 use super::Study;
-use crate::opened_sums::{Admitted, Forbidden, Outlook, ReviewedSum};
+use crate::opened_sums::{Admitted, Forbidden, Outlook, ReviewedSum, numbers};
 use crate::round::CohortTerms;
 use crate::shared::Shared;
 use crate::{Outcome, Roster, Round};
@@ -64,7 +64,8 @@ impl Study {
         if weights.len() >= self.settings().quorum as usize {
             self.raise_cap_for(&weights, shared);
             if self.opened_sums.lowers_cap_for_cohorts() {
-                self.lower_cap_for(weights, shared);
+                let cap = self.charter.body.needed_cap(self.weight_cap(), weights.values().copied());
+                self.lower_cap_for(cap, numbers(weights.keys(), shared.roster).collect(), weights, shared);
             }
         }
         let (charter, mut plan) = (&self.charter.body, self.forecast().plan.clone());
@@ -95,12 +96,18 @@ impl Study {
         shared: &mut Shared,
     ) {
         let trainers = |weights: &BTreeMap<Name, u32>| weights.values().filter(|&&it| it > 0).count() as u32;
-        let all = trainers(&weights);
+        let (all, sites) = (trainers(&weights), numbers(weights.keys(), shared.roster).collect());
         let most_movers = if reason == AbortReason::TooFewMoved {
             2
         } else if let Some(lopsided) = self.charter.body.lopsided_among(self.weight_cap(), weights) {
             let movers = trainers(&lopsided);
-            self.lower_cap_for(lopsided, shared);
+            let (charter, values) = (&self.charter.body, Vec::from_iter(lopsided.values().copied()));
+            let cap = if movers < all && !shared.audit.format.is_8() {
+                charter.cap_beside_idle_sites(self.weight_cap(), &values, self.opened_sums.permit())
+            } else {
+                charter.needed_cap(self.weight_cap(), values)
+            };
+            self.lower_cap_for(cap, sites, lopsided, shared);
             movers
         } else {
             all
@@ -110,13 +117,19 @@ impl Study {
         }
     }
 
-    /// Lowers the cap, if these declared weights of the latest round call for that and nothing forbids it.
-    fn lower_cap_for(&mut self, weights: BTreeMap<Name, u32>, shared: &mut Shared) {
+    /// Takes the `cap` that these declared `weights` among the latest round's `sites` call for, if nothing forbids it.
+    fn lower_cap_for(
+        &mut self,
+        cap: Option<u32>,
+        sites: SiteSet,
+        weights: BTreeMap<Name, u32>,
+        shared: &mut Shared,
+    ) {
         let charter = &self.charter.body;
-        if let Some(weight_cap) = charter.needed_cap(self.weight_cap(), weights.values().copied())
+        if let Some(weight_cap) = cap
             && self.opened_sums.check_cap(weight_cap, self.newest().number, charter, shared.roster).is_ok()
         {
-            self.opened_sums.lower_cap(weight_cap);
+            self.opened_sums.lower_cap(weight_cap, sites);
             let round = self.round().filter(|_| !shared.audit.format.is_8());
             let dealings = round.into_iter().flat_map(|round| round.dealings_of(&heaviest_three(&weights)));
             let dealings = dealings.map(Into::into).collect();
@@ -147,11 +160,10 @@ impl Study {
         let is_fixed = context.plan.clipping.is_fixed || held.plan.clipping.is_fixed;
         let clipping = (!is_scoring).then_some(Clipping { is_fixed, ..context.plan.clipping });
         let idle = if is_scoring { sites.len() as u32 } else { idle_sites };
-        let cohort = round.weights(&round.invited, shared.roster);
         let training = training.clipping(if is_fixed { ClippedSites::Mixed } else { clipped });
         let other_work = &round.other_work(&sites, shared.roster);
         let sum = ReviewedSum { sites: &sites, weights, idle, clipping, training, other_work };
-        if self.opened_sums.restore_cap(&sum, &cohort, &self.charter.body, shared.roster) {
+        if self.opened_sums.restore_cap(&sum, &self.charter.body, shared.roster) {
             shared.audit.record(Event::CapRestored { round: number, weight_cap: self.weight_cap() });
             return self.abort(number, AbortReason::RetryRule, shared);
         }
@@ -188,9 +200,15 @@ impl Study {
         if shared.audit.format.is_8() || self.is_scoring() {
             return;
         }
-        if self.opened_sums.raise_cap(&Vec::from_iter(weights.values().copied()), &self.charter.body) {
-            let (round, weight_cap) = (self.rounds.last(), self.weight_cap());
-            shared.audit.record(Event::CapRaised { round, weight_cap, weights: weights.clone() });
+        let (round, declared) = (self.rounds.last(), Vec::from_iter(weights.values().copied()));
+        if self.opened_sums.raise_cap(&declared, &self.charter.body) {
+            shared.audit.record(Event::CapRaised {
+                round,
+                weight_cap: self.weight_cap(),
+                weights: weights.clone(),
+            });
+        } else if self.opened_sums.return_cap(&declared, &self.charter.body) {
+            shared.audit.record(Event::CapRestored { round, weight_cap: self.weight_cap() });
         }
     }
 

@@ -289,7 +289,7 @@ impl Study {
         });
         self.versions.add(new.version, new.optimizer_state, new.compact_step, kept);
         self.calibration.note_saved(&new);
-        self.calibration.go_on_with(self.opened_sums.note_saved(new.forecast));
+        self.calibration.go_on_with(self.opened_sums.note_saved(new.forecast, audit.format));
         self.note_figures(Evaluation { version: parent.number, metrics: new.metrics, sites: &sites }, audit);
         if !audit.format.is_8() {
             self.versions.end_recall();

@@ -124,6 +124,6 @@ impl Study {
         audit.record(Event::VersionsLost { after: newest.number, version: number });
         self.versions.renumber_newest(number);
         self.make_up_for_undone_versions(audit.format);
-        self.opened_sums.note_renumbered();
+        self.opened_sums.note_renumbered(audit.format);
     }
 }

@@ -53,8 +53,6 @@ fn one_passing_absence_does_not_lower_the_cap_of_a_lone_heavy_site_for_good() {
     let (mut rig, all) = (long_study(7, 4, |_| {}), &JUST_BALANCED[..]);
     for _ in 0..2 {
         assert_eq!(caps_of(&mut rig, &[all, &all[..4], &all[..4]]), [None, Some(2), Some(2)]);
-        // Only the sites that have delivered bring the cap back, which costs that round.
-        assert!(!saves(&mut rig, all, 0..7));
         assert_eq!(caps_of(&mut rig, &[all; 3]), [None; 3]);
     }
     assert_eq!(flaw_in_the_log(&mut rig), None);
@@ -72,7 +70,7 @@ fn one_idle_step_does_not_lower_the_cap_of_a_lone_heavy_site_for_good() {
 }
 
 #[test]
-fn a_site_that_keeps_coming_and_going_brings_the_cap_back_only_a_few_times() {
+fn a_site_that_keeps_coming_and_going_costs_only_a_few_rounds() {
     let mut rig = long_study(7, 4, |_| {});
     for sites in [7, 6].repeat(20) {
         assert!((0..2).any(|_| saves(&mut rig, &JUST_BALANCED[..sites], 0..sites)));
@@ -81,38 +79,66 @@ fn a_site_that_keeps_coming_and_going_brings_the_cap_back_only_a_few_times() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: cap-stays-low")]
 fn many_passing_absences_do_not_lower_the_cap_of_a_lone_heavy_site_for_good() {
     let mut rig = long_study(7, 4, |_| {});
     for sites in [[7, 6].repeat(6), vec![7; 6]].concat() {
         assert!((0..2).any(|_| saves(&mut rig, &JUST_BALANCED[..sites], 0..sites)));
     }
-    assert!(
-        cap(&rig).is_none(),
-        "known issue: cap-stays-low: all sites are back, and the cap is {:?}",
-        cap(&rig)
-    );
+    assert!(cap(&rig).is_none(), "all sites are back, and the cap is {:?}", cap(&rig));
 }
 
 /// The last version then differs from an earlier one only in the first site's weight.
 #[test]
-#[should_panic(expected = "known issue: cap-stays-low")]
 fn a_heavy_site_that_was_often_absent_does_not_leave_its_cap_behind() {
     let (mut rig, weights) = (long_study(7, 5, |_| {}), [2, 1, 1, 1, 1, 1, 100]);
     for sites in [[6, 7].repeat(6), vec![6; 3]].concat() {
         assert!((0..3).any(|_| saves(&mut rig, &weights[..sites], 0..sites)));
     }
-    assert!(cap(&rig).is_none(), "known issue: cap-stays-low: no site that is left needs the cap");
+    assert!(cap(&rig).is_none(), "no site that is left needs the cap");
 }
 
 #[test]
-#[should_panic(expected = "known issue: cap-stays-low")]
 fn a_heavy_site_that_fails_in_the_first_round_does_not_leave_its_cap_behind() {
     let (mut rig, weights) = (long_study(7, 5, |_| {}), [2, 1, 1, 1, 1, 1, 100]);
     for dealers in [7, 6, 6, 6] {
         assert!((0..3).any(|_| saves(&mut rig, &weights[..dealers], 0..6)));
     }
-    assert!(cap(&rig).is_none(), "known issue: cap-stays-low: no counted site has needed the cap");
+    assert!(cap(&rig).is_none(), "no counted site has needed the cap");
+    assert_eq!(flaw_in_the_log(&mut rig), None);
+}
+
+#[test]
+fn a_light_site_that_always_deals_and_never_delivers_brings_the_cap_back_in_vain_only_once() {
+    let mut rig = long_study(7, 4, |_| {});
+    assert!(saves(&mut rig, &JUST_BALANCED, 0..7));
+    let lost = (0..10).filter(|_| !saves(&mut rig, &JUST_BALANCED, 0..6)).count();
+    assert!(lost <= 2, "{lost} rounds were lost");
+    assert!((0..2).any(|_| saves(&mut rig, &JUST_BALANCED, 0..7)));
+    assert_eq!((cap(&rig), flaw_in_the_log(&mut rig)), (None, None));
+}
+
+/// All seven would be counted under both caps, so that two versions differ only in the first site's weight.
+#[test]
+fn a_light_site_that_delivers_only_under_the_low_cap_sits_out() {
+    let mut rig = long_study(7, 4, |_| {});
+    assert!(saves(&mut rig, &JUST_BALANCED, 0..7));
+    assert!([6, 7, 6, 7].into_iter().all(|counted| !saves(&mut rig, &JUST_BALANCED, 0..counted)));
+    assert!(matches!(Leader::new(0..7).next(&rig).1, Decision::Invite(sites) if !sites.contains(&name(6))));
+    assert!((0..2).any(|_| saves(&mut rig, &JUST_BALANCED[..6], 0..6)));
+    assert!((0..2).any(|_| saves(&mut rig, &JUST_BALANCED, 0..7)));
+    assert_eq!((cap(&rig), flaw_in_the_log(&mut rig)), (None, None));
+}
+
+#[test]
+fn a_study_that_undoes_its_way_back_has_the_cap_of_the_version_that_it_returns_to() {
+    let (mut rig, weights) = (long_study(7, 5, |_| {}), [2, 1, 1, 1, 1, 1, 100]);
+    assert!(saves(&mut rig, &weights[..6], 0..6));
+    restore(&mut rig, 0);
+    rig.steer(Steering::AllowRetry(rig.waiver(&Vec::from_iter(0..7))));
+    assert!(saves(&mut rig, &weights, 0..7));
+    restore(&mut rig, 1);
+    assert!((0..2).any(|_| saves(&mut rig, &weights[..6], 0..6)));
+    assert_eq!((cap(&rig), flaw_in_the_log(&mut rig)), (None, None));
 }
 
 /// Version 1 and the next step would differ only in the first site's weight.
@@ -145,7 +171,7 @@ fn the_cap_neither_rises_nor_falls_for_sites_that_join_a_cohort_and_then_fail() 
         let mut rig = long_study(9, 5, |_| {});
         let with = |others: &[u32]| [&[2, 1, 1, 1, 1, 1], others].concat();
         deal(&mut rig, &with(first));
-        assert_eq!(save(&mut rig, 0..6), cap);
+        assert_eq!(save(&mut rig, 0..6 + first.len()), cap);
         let mut lost = 0;
         while rig.version() < 16 {
             lost += u32::from(!saves(&mut rig, &with(failing), 0..6));
@@ -279,10 +305,10 @@ fn an_idle_site_cannot_hold_the_retry_of_an_opened_sum() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: idle-site")]
 fn an_idle_site_cannot_hold_a_study_that_has_a_least_cap() {
-    let is_saved = saves_beside_an_idle_site(&mut under(|charter| charter.least_weight_cap = Some(6)));
-    assert!(is_saved, "known issue: idle-site: ten rounds were aborted");
+    let mut rig = under(|charter| charter.least_weight_cap = Some(6));
+    assert!(saves_beside_an_idle_site(&mut rig), "ten rounds were aborted");
+    assert_eq!((cap(&rig), rig.round(), flaw_in_the_log(&mut rig)), (Some(6), 2, None));
 }
 
 #[test]

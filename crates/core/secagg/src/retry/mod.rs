@@ -180,7 +180,13 @@ impl<T: Ord + Copy> Rule<T> {
             let (free, newcomers): (BTreeSet<T>, BTreeSet<T>) =
                 sites.iter().partition(|site| opened.contains(site) || self.exempt.contains(site));
             let stand_ins = newcomers.into_iter().take(least.saturating_sub(free.len()));
-            opened.difference(&free).copied().chain(stand_ins).collect()
+            let is_not_kept = |site: &&T| self.kept.as_ref().is_some_and(|kept| !kept.contains(site));
+            opened
+                .difference(&free)
+                .chain(opened.iter().filter(is_not_kept))
+                .copied()
+                .chain(stand_ins)
+                .collect()
         };
         let is_enough = |few: &BTreeSet<T>| {
             let eased = self.clone().exempting(few.iter().copied());

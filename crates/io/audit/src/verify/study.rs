@@ -200,7 +200,14 @@ impl Study {
                 }
                 let (charter, cap) = (self.charter.clone(), self.retries.weight_cap());
                 self.round(round)?.weigh_for_cap(&weights, |sealed| charter.lopsided_among(cap, sealed))?;
-                ensure(self.needed_cap(&weights) == Some(weight_cap), Flaw::NeedlessCap)?;
+                let declared = Vec::from_iter(weights.into_values());
+                let needed = if declared.len() < self.round(round)?.standing_weights().len() && !format.is_8()
+                {
+                    charter.cap_beside_idle_sites(cap, &declared, self.cap_permit.as_ref())
+                } else {
+                    charter.needed_cap(cap, declared)
+                };
+                ensure(needed == Some(weight_cap), Flaw::NeedlessCap)?;
                 self.charter.check_cap(weight_cap, self.cap_permit.as_ref()).or(Err(Flaw::UnsignedCap))?;
                 self.retries.lower_cap(weight_cap)?;
             }
@@ -476,10 +483,6 @@ impl Study {
         }
         ensure(version == newest, Flaw::WrongVersion { expected: newest, found: version })?;
         Ok(quorum)
-    }
-
-    fn needed_cap(&self, weights: &BTreeMap<Name, u32>) -> Option<u32> {
-        self.charter.needed_cap(self.retries.weight_cap(), weights.values().copied())
     }
 
     fn epsilon_spent(&self, format: Format) -> Option<f64> {
