@@ -1005,7 +1005,8 @@ components:
       description: Why the retry rule holds the study up. Only operators and auditors are told. The last six come only with `sites`.
       type: object
       properties:
-        for: {enum: [sites, waiver_after_backup]}
+        for: {enum: [sites, waiver_after_backup, same_model]}
+        study: {$ref: "#/components/schemas/Name"}
         restored_at: {$ref: "#/components/schemas/Count"}
         missing: {type: array, items: {$ref: "#/components/schemas/Name"}}
         failing: {type: array, items: {$ref: "#/components/schemas/Name"}}
@@ -1014,7 +1015,7 @@ components:
         repeats_a_saved_step: {type: boolean}
         changed_terms:
           description: What may make a site count otherwise than in an opened sum
-          enum: [weights, idle_sites, unrecorded, training, null]
+          enum: [weights, idle_sites, unrecorded, training, other_work, bound, null]
     Metrics:
       description: An evaluation pooled over three sites or more.
       type: object

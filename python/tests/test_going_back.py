@@ -116,7 +116,6 @@ for task in wardround.connect(samples=10):
 """
 
 
-@known_issue("one-site-trains-otherwise")
 def test_a_site_that_had_older_local_tensors_and_then_none_is_not_shown_by_a_repeated_step(mishaps):
     mishaps.write("train.py", LOCAL_TRAINER)
     first = {"w": np.zeros(4, np.float32), "own": np.zeros(1, np.float32)}
@@ -138,9 +137,6 @@ def test_a_site_that_had_older_local_tensors_and_then_none_is_not_shown_by_a_rep
         status = mishaps.status()
         return status if status["retry_wait"] or status["version"] == goal else None
 
-    if wait_for(outcome, "a version or a wait")["version"] == goal:
-        steps = []
-        for version in 3, goal:
-            mishaps.operate(f"model get --version {version} --out {version}.safetensors")
-            steps.append(wardround.load_model(mishaps.folder / f"{version}.safetensors")["w"])
-        promise(np.allclose(*steps, atol=1e-3), f"the steps differ by one site's change: {steps}")
+    status = wait_for(outcome, "a version or a wait")
+    assert status["version"] == 4
+    assert (status["retry_wait"]["exposed"], status["retry_wait"]["changed_terms"]) == (["e"], "other_work")

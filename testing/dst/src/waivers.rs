@@ -29,7 +29,8 @@ impl Env {
         // Once they have that, a clipped update still calls for one that names them all.
         let has_clipped =
             self.history.events().any(|it| matches!(it, Event::Saved { clipped_sites: 1.., .. }));
-        let may_clip_otherwise = changed_terms == Some(ChangedTerms::Training) && has_clipped;
+        let may_clip_otherwise =
+            matches!(changed_terms, Some(ChangedTerms::Training | ChangedTerms::Bound)) && has_clipped;
         if (repeats_a_saved_step || may_clip_otherwise) && !study.versions().returns().is_empty() {
             return Some(self.cast.waive(version, exposed));
         }

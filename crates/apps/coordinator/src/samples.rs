@@ -89,7 +89,7 @@ fn client_messages() -> Samples {
 
 fn client_json() -> Samples {
     let mut samples = Samples::new("client-json", protocols().range());
-    let waits = variants!(RetryWait: Sites { missing, failing, exposed, version, repeats_a_saved_step, changed_terms }, WaiverAfterBackup { restored_at });
+    let waits = variants!(RetryWait: Sites { missing, failing, exposed, version, repeats_a_saved_step, changed_terms }, WaiverAfterBackup { restored_at }, SameModel { study });
     let obstacles =
         variants!(CapObstacle: Unsigned {}, BelowLeast { least_weight_cap }, SumOpened { version, sites });
     samples

@@ -49,6 +49,31 @@ impl Studies {
         }
     }
 
+    /// Notes whether this study's newest model is another's, as it can be after a repeated step. The sites that are in both
+    /// refuse such a model, so the study waits unless it has a quorum without them.
+    pub(crate) fn look_for_taken_model(&mut self, study: Digest, roster: &Roster) {
+        let Some(own) = self.get(study) else { return };
+        let charter = &own.charter.body;
+        let leaves_no_quorum = |other: &Study| {
+            let is_ours_alone =
+                |site| charter.members.has_site(site) && !other.charter.body.members.has_site(site);
+            roster.sites().filter(|(site, _)| is_ours_alone(site)).count() < own.next_quorum()
+        };
+        let other =
+            self.kept_apart_from(charter).find(|it| it.trains_on(own.newest().hash) && leaves_no_quorum(it));
+        let other = other.map(|it| it.name().clone());
+        self.get_mut(study).expect("it was found above").note_model_taken_by(other);
+    }
+
+    /// An operator's act may have freed such a model, or led the study to another.
+    pub(crate) fn look_again_at_taken_models(&mut self, roster: &Roster) {
+        for study in
+            Vec::from_iter(self.iter().filter(|it| it.model_taken_by().is_some()).map(|it| it.digest))
+        {
+            self.look_for_taken_model(study, roster);
+        }
+    }
+
     /// A study keeps to the sites of its own first totals. If it continues or repeats another study, those must also keep to
     /// the other's.
     pub(crate) fn check_sums_stay_apart(&self, new: &Charter, roster: &Roster) -> Result<(), Rejection> {

@@ -135,8 +135,8 @@ impl OpenedTerms {
     /// The sites whose own training may set their updates apart in the difference of the sum at this index and the `next`.
     /// `weights` are those of the earlier sum, by enrolment number.
     ///
-    /// Three such sites of like weights are taken to hide each other. A retry also passes over a site that the lost sum had cut
-    /// short, or a study with one slow site would need the root after every sum that is too coarse.
+    /// Three such sites of like weights are taken to hide each other. A retry also passes over a site that is cut short both
+    /// times, or a study with one slow site would need the root after every sum that is too coarse.
     pub fn worked_otherwise(
         &self,
         index: u32,

@@ -1,5 +1,7 @@
 //! What sites say of their own training, where it makes their updates differ from those of another attempt at the step.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Statement};
 use wardround_secagg::retry::SiteSet;
@@ -11,15 +13,15 @@ pub struct WorkNote {
     pub round: u64,
     /// The trainer was told that its time was up.
     pub was_cut_short: bool,
-    /// The site did not have the local tensors of this very version.
-    pub had_other_tensors: bool,
+    /// If the site did not have the local tensors of this very version, the number of steps that had led to those it used.
+    pub other_tensors: Option<u64>,
 }
 
 /// What the sites of one sum have noted, by their enrolment numbers.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct OtherWork {
     pub cut_short: SiteSet,
-    pub other_tensors: SiteSet,
+    pub other_tensors: BTreeMap<u32, u64>,
 }
 
 impl Statement for WorkNote {
@@ -32,11 +34,11 @@ impl OtherWork {
         self.cut_short.contains(site) || self.has_changed(next, site)
     }
 
-    /// Whether the site has done something in the `next` sum that it could have done as in this one.
+    /// Whether the site has noted something else for the `next` sum than for this one.
     pub fn has_changed(&self, next: Option<&Self>, site: u32) -> bool {
         next.is_some_and(|next| {
-            next.cut_short.contains(site) && !self.cut_short.contains(site)
-                || next.other_tensors.contains(site) != self.other_tensors.contains(site)
+            next.cut_short.contains(site) != self.cut_short.contains(site)
+                || next.other_tensors.get(&site) != self.other_tensors.get(&site)
         })
     }
 }

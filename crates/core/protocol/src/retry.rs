@@ -44,6 +44,8 @@ pub enum RetryWait {
     },
     /// The cluster was restored from a backup, so its record of opened sums may be incomplete.
     WaiverAfterBackup { restored_at: Time },
+    /// The last step has made a model that this other study trains on, so the sites of both would refuse the next.
+    SameModel { study: Name },
 }
 
 /// Why two sums over the same sites could differ by one site's whole update.
@@ -60,6 +62,8 @@ pub enum ChangedTerms {
     Training,
     /// A site has said that it was cut short, or that it lacked its local tensors.
     OtherWork,
+    /// The updates have outgrown the bound to which an opened sum clipped a site.
+    Bound,
 }
 
 impl RetryWaiver {
@@ -80,6 +84,14 @@ impl fmt::Display for RetryWait {
         let (missing, failing, exposed, version, repeats_a_saved_step, changed_terms) = match self {
             Self::Sites { missing, failing, exposed, version, repeats_a_saved_step, changed_terms } => {
                 (missing, failing, exposed, version, *repeats_a_saved_step, *changed_terms)
+            }
+            Self::SameModel { study } => {
+                return write!(
+                    f,
+                    "The last step has made a model that the study {study} trains on, and the difference of two studies' \
+                     steps from it could be one hospital's update. Stop this study, or have it go back and train with \
+                     other settings."
+                );
             }
             Self::WaiverAfterBackup { restored_at: Time(millis) } => {
                 return write!(
@@ -116,6 +128,10 @@ impl fmt::Display for RetryWait {
                 "In one attempt at this step, a site's training was cut short by the time box, or began without its local \
                  tensors. The same sites' sum would differ from the earlier one by that site's update. If it was cut short \
                  only this time, the study goes on by itself once it finishes in time. "
+            }
+            Some(ChangedTerms::Bound) => {
+                "An earlier sum on this model clipped a site, and the updates have since outgrown its bound. A sum under a \
+                 wider bound could show that site's update. The study goes on by itself once the trainers take smaller steps. "
             }
             Some(ChangedTerms::Unrecorded) => {
                 "An older release opened a sum on this model, and did not record how each site counted in it. So a new sum \

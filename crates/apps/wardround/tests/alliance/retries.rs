@@ -83,7 +83,7 @@ async fn waits_for(cluster: &Cluster, sites: &[&str]) {
         RetryWait::Sites { missing, .. } => {
             missing.iter().map(|site| site.as_str()).eq(sites.iter().copied()).then_some(())
         }
-        RetryWait::WaiverAfterBackup { .. } => None,
+        RetryWait::WaiverAfterBackup { .. } | RetryWait::SameModel { .. } => None,
     })
     .await;
 }

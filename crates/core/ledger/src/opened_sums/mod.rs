@@ -48,6 +48,8 @@ pub(crate) struct OpenedSums {
     last_step: Since9<StepKind>,
     /// By their indices, the versions whose origin is another than that of the version before them.
     origins: Since9<BTreeMap<usize, Origin>>,
+    /// Another study that [had the newest model first](crate::kept_apart), so that no sum may be opened on it.
+    pub model_taken_by: Since9<Option<Name>>,
 }
 
 /// The sum that made a version. It is the last of the era before only until that step is repeated.
@@ -91,6 +93,7 @@ impl OpenedSums {
             refused: Since9::default(),
             last_step: Since9::default(),
             origins: Since9::default(),
+            model_taken_by: Since9::default(),
         }
     }
 

@@ -9,13 +9,11 @@ use crate::{Outcome, Roster};
 
 impl Round {
     pub(crate) fn other_work(&self, sites: &[Name], roster: &Roster) -> OtherWork {
-        let noting = |is_noted: fn(&WorkNote) -> bool| {
-            let sites = sites.iter().filter(|site| self.work_notes.get(*site).is_some_and(is_noted));
-            sites.filter_map(|site| Some(roster.get(site)?.number)).collect()
-        };
+        let notes =
+            || sites.iter().filter_map(|site| Some((roster.get(site)?.number, self.work_notes.get(site)?)));
         OtherWork {
-            cut_short: noting(|it| it.was_cut_short),
-            other_tensors: noting(|it| it.had_other_tensors),
+            cut_short: notes().filter(|(_, note)| note.was_cut_short).map(|(site, _)| site).collect(),
+            other_tensors: notes().filter_map(|(site, note)| Some((site, note.other_tensors?))).collect(),
         }
     }
 

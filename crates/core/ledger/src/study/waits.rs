@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use wardround_identity::{Name, Time};
-use wardround_protocol::{CapWait, RetryWait, SiteWait, Stage};
+use wardround_plan::RepeatCause;
+use wardround_protocol::{AbortReason, CapWait, ChangedTerms, RetryWait, SiteWait, Stage};
 use wardround_secagg::retry::Rule;
 
 use super::Study;
@@ -52,6 +53,9 @@ impl Study {
         if let Some(wait) = self.wait_after_backup() {
             return Some(wait);
         }
+        if let Some(study) = self.model_taken_by().filter(|_| self.waits_for_another_model()) {
+            return Some(RetryWait::SameModel { study: study.clone() });
+        }
         let rule = self.retry_rule(roster);
         let (mut ready, mut away) = (Vec::new(), Vec::new());
         for (name, site, standing) in self.standings(roster, now) {
@@ -64,6 +68,9 @@ impl Study {
         let quorum = self.settings().quorum as usize;
         if !rule.applies() || ready.len() < quorum {
             return None;
+        }
+        if let Some(wait) = self.wait_for_a_wider_bound(ready.len() - quorum, roster) {
+            return Some(wait);
         }
         let failing = self.failing_sites_in_the_way(&rule, &ready)?;
         // A round under way may well succeed, unless it needs a site that keeps failing or stays idle.
@@ -93,6 +100,39 @@ impl Study {
                 self.expected_training(),
                 &self.charter.body,
             ),
+        })
+    }
+
+    /// Whether the next round would train on a model that another study had first.
+    pub(crate) fn waits_for_another_model(&self) -> bool {
+        self.model_taken_by().is_some() && !self.is_scoring()
+    }
+
+    pub(crate) fn model_taken_by(&self) -> Option<&Name> {
+        self.opened_sums.model_taken_by.as_ref()
+    }
+
+    pub(crate) fn note_model_taken_by(&mut self, study: Option<Name>) {
+        *self.opened_sums.model_taken_by = study;
+    }
+
+    /// Set once a fixed bound has had two rounds repeated, and one more for each group of sites that could sit out. Rounds
+    /// still start, since only they can show that the updates fit again.
+    fn wait_for_a_wider_bound(&self, spare: usize, roster: &Roster) -> Option<RetryWait> {
+        let attempts = self.rounds.attempts();
+        let turns = attempts.held_by_bound.checked_sub(2)? as usize;
+        let last_cause = self.calibration.status().last_repeat?.cause;
+        let exposed = self.opened_sums.protected_sites(&self.charter.body, roster)?;
+        let groups = if spare == 0 { 0 } else { exposed.len().div_ceil(spare.max(3)) };
+        let is_held =
+            attempts.last_abort == Some(AbortReason::Recalibrate) && last_cause == RepeatCause::BoundsFixed;
+        (is_held && turns >= groups && !exposed.is_empty()).then(|| RetryWait::Sites {
+            missing: Vec::new(),
+            failing: Vec::new(),
+            exposed: exposed.into_iter().cloned().collect(),
+            version: self.newest().number,
+            repeats_a_saved_step: false,
+            changed_terms: Some(ChangedTerms::Bound),
         })
     }
 

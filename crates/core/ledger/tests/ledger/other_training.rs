@@ -136,13 +136,36 @@ fn a_site_that_is_always_cut_short_does_not_hold_up_the_retry_of_a_lost_sum() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: one-site-trains-otherwise")]
 fn a_site_that_was_cut_short_in_a_lost_sum_is_not_shown_by_the_retry() {
+    for (sites, quorum) in [(3, 3), (5, 5), (12, 8)] {
+        let mut rig = at_version_1(sites, quorum, ClipNorm::Outliers);
+        assert!(opens_with_notes(&mut rig, sites, &[1], CUT_SHORT));
+        rig.order(Decision::Abort(AbortReason::TooFewShares));
+        assert!(
+            !opens_with_notes(&mut rig, sites, &[], CUT_SHORT),
+            "the sums differ by the rest of one update"
+        );
+        assert_eq!(wait(&rig, 0..sites as u32).is_some(), sites == quorum);
+        if sites == quorum {
+            rig.steer(Steering::AllowRetry(rig.waiver(&[1])));
+        }
+        assert!(saves(&mut rig, &WEIGHTS[..sites], 0..sites.min(9)));
+        assert_eq!(flaw_in_the_log(&mut rig), None);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: one-site-trains-otherwise")]
+fn a_site_that_is_cut_short_in_a_lost_sum_and_in_its_retry_is_not_shown() {
     let mut rig = at_version_1(5, 5, ClipNorm::Outliers);
     assert!(opens_with_notes(&mut rig, 5, &[1], CUT_SHORT));
     rig.order(Decision::Abort(AbortReason::TooFewShares));
-    let is_opened = opens_with_notes(&mut rig, 5, &[], CUT_SHORT);
-    assert!(!is_opened, "known issue: one-site-trains-otherwise: the sums differ by the rest of one update");
+    rig.updates.insert(1, 2.0 * rig.update);
+    let is_opened = opens_with_notes(&mut rig, 5, &[1], CUT_SHORT);
+    assert!(
+        !is_opened,
+        "known issue: one-site-trains-otherwise: the sums differ by some of one site's batches"
+    );
 }
 
 #[test]
@@ -198,8 +221,12 @@ fn upgraded_after_a_lost_sum(sites: usize) -> Rig {
 /// Whether the sum of so many `sites` is opened, if those `noting` say that they were cut short, or else lacked their tensors.
 fn opens_with_notes(rig: &mut Rig, sites: usize, noting: &[usize], was_cut_short: bool) -> bool {
     deal(rig, &WEIGHTS[..sites]);
-    let note =
-        WorkNote { study: rig.study(), round: rig.round(), was_cut_short, had_other_tensors: !was_cut_short };
+    let note = WorkNote {
+        study: rig.study(),
+        round: rig.round(),
+        was_cut_short,
+        other_tensors: (!was_cut_short).then_some(0),
+    };
     for &site in noting {
         assert_eq!(rig.send(site, SiteMessage::NoteWork(key(site).sign(note.clone()))), Outcome::Done);
     }

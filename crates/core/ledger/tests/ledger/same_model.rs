@@ -5,8 +5,9 @@ use std::time::Duration;
 use wardround_fixtures::CurrentStudy;
 use wardround_identity::{Digest, Name};
 use wardround_ledger::{Command, Decision, Outcome, Rejection};
-use wardround_protocol::{Charter, Operation, Restoration, Risk, Settings, Stage, Steering};
+use wardround_protocol::{Charter, Operation, Restoration, RetryWait, Risk, Settings, Stage, Steering};
 
+use crate::retries::wait;
 use crate::rig::*;
 
 #[test]
@@ -81,7 +82,6 @@ fn a_study_does_not_start_on_a_comparison_that_has_missed_another_start() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: step-remakes-a-taken-model")]
 fn no_round_is_invited_on_a_saved_model_that_another_study_trains_on() {
     let mut rig = Rig::new();
     let taken = rig.ledger.study().unwrap().newest().hash;
@@ -96,7 +96,13 @@ fn no_round_is_invited_on_a_saved_model_that_another_study_trains_on() {
         Leader::new(0..INVITED).within(Duration::from_secs(60), &rig),
         Some((_, Decision::Invite(_)))
     );
-    assert!(!invites, "known issue: step-remakes-a-taken-model: the sites must refuse this round");
+    assert!(!invites, "the sites must refuse this round");
+    assert_eq!(wait(&rig, 0..INVITED as u32), Some(RetryWait::SameModel { study: called("sepsis") }));
+
+    // That study has opened no sum, so its end frees the model.
+    rig.operate(Operation::Steer { study: called("sepsis"), act: Steering::Stop });
+    assert_eq!(wait(&rig, 0..INVITED as u32), None);
+    assert!(matches!(Leader::new(0..INVITED).next(&rig).1, Decision::Invite(_)));
 }
 
 /// Starts a study called `second`.

@@ -120,16 +120,12 @@ impl Round {
             }
             fitting => fitting,
         };
-        if let Contents::Plain(Trained { was_cut_short, had_other_tensors, .. }) = contents
-            && (was_cut_short || had_other_tensors)
+        if let Contents::Plain(Trained { was_cut_short, other_tensors, .. }) = contents
+            && (was_cut_short || other_tensors.is_some())
             && !self.invited.invitation().is_scoring
         {
-            let note = WorkNote {
-                study: self.invited.study(),
-                round: self.number(),
-                was_cut_short,
-                had_other_tensors,
-            };
+            let note =
+                WorkNote { study: self.invited.study(), round: self.number(), was_cut_short, other_tensors };
             turn.send(SiteMessage::NoteWork(turn.me.key.sign(note)));
         }
         *turn.layout = Some(base.layout().clone());
