@@ -51,7 +51,7 @@ def test_the_weight_of_sites_that_did_not_move_hides_nobody(scripted):
 
 def test_idle_sites_lower_the_cap_as_far_as_the_root_has_signed_for_if_that_is_enough(scripted):
     scripted.open(f"if site < 3: {SMALL_STEPS}", samples=[4000, 3, 3, 1000, 1000])
-    assert scripted.saves(1, least_weight_cap=4)
+    scripted.play(1, least_weight_cap=4)
     assert scripted.audit("saved")[0]["weight_cap"] == 4
 
 

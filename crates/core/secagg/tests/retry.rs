@@ -304,8 +304,7 @@ fn a_study_that_shows_every_site_may_repeat_a_saved_step_without_three_of_them()
 }
 
 #[test]
-#[should_panic(expected = "known issue: retry-search-misses")]
-fn the_search_finds_an_allowed_set_among_many_very_unequal_sites_whenever_one_exists() {
+fn the_search_finds_a_set_that_lacks_five_of_the_heaviest_among_many_very_unequal_sites() {
     let declared = [
         2149, 391, 3495, 18, 71, 4, 726, 1, 1496, 1, 53, 3, 19547, 1, 1271, 3, 1335, 127, 181, 2, 248, 1302,
         13,
@@ -317,5 +316,36 @@ fn the_search_finds_an_allowed_set_among_many_very_unequal_sites_whenever_one_ex
     let rule = Rule::new([set(0..23)], set([])).after_saving(1).weighing(sums, weights, None);
     assert!(rule.allows(&set(0..23) - &set([0, 4, 6, 14, 16, 21])));
     let found = rule.allowed_subsets((0..23).filter(|&site| site != 4).collect(), 17, 23).next();
-    assert!(found.is_some(), "known issue: retry-search-misses: it found no set");
+    assert!(found.is_some(), "it found no set");
+}
+
+/// Each has 13 to 39 sites of 1 to 20,000 samples, one of them gone, and often a changed weight or idle sites.
+#[test]
+#[ignore = "it takes minutes, and only prints what it finds"]
+fn how_often_the_search_misses_a_set_that_random_picks_find_in_repeated_steps() {
+    let (mut waits, mut missed, mut spent) = (0, Vec::new(), std::time::Duration::ZERO);
+    for seed in 0..3000 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let sites = rng.random_range(13..40);
+        let mut weights =
+            BTreeMap::from_iter((0..sites).map(|site| (site, 20_000f64.powf(rng.random()) as u32)));
+        let sum =
+            Updates { is_repeated: true, ..Updates::new(weights.clone(), Some(rng.random_range(0..3))) };
+        *weights.get_mut(&1).unwrap() *= rng.random_range(1..3);
+        let sums = UpdateSums::new([OpenedUpdates::Known(sum)], false);
+        let rule = Rule::new([set(0..sites)], set([])).after_saving(1).weighing(sums, weights.clone(), None);
+        let (online, quorum) = (Vec::from_iter(1..sites), sites as usize - rng.random_range(3..8));
+        let began = std::time::Instant::now();
+        if rule.allowed_subsets(online.clone(), quorum, usize::MAX).next().is_some() {
+            continue;
+        }
+        (waits, spent) = (waits + 1, spent + began.elapsed());
+        let is_found = (0..10_000).any(|_| {
+            let size = rng.random_range(quorum..=quorum + 1);
+            let pick = Vec::from_iter(online.sample(rng, size).copied());
+            !wardround_plan::is_lopsided(pick.iter().map(|site| weights[site])) && rule.allows(pick)
+        });
+        missed.extend(is_found.then_some(seed));
+    }
+    println!("{waits} studies wait, after {:?} each; these need not: {missed:?}", spent / waits);
 }

@@ -15,6 +15,12 @@ impl Budget {
         Self(Cell::new(cases))
     }
 
+    /// Tops the budget up to so many cases.
+    pub fn at_least(&self, cases: usize) -> &Self {
+        self.0.set(self.0.get().max(cases));
+        self
+    }
+
     pub fn is_spent(&self) -> bool {
         self.0.get() == 0
     }

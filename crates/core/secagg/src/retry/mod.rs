@@ -22,6 +22,7 @@ mod weight_history;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use self::combinations::Budget;
 pub use self::site_set::SiteSet;
 pub use self::span::is_safe;
 use self::span::{is_safe_for, is_spanned};
@@ -163,8 +164,11 @@ impl<T: Ord + Copy> Rule<T> {
         for total in (least..=most.min(sites.len())).rev() {
             list_choices(&sizes, total, &mut Vec::new(), &mut choices);
         }
-        let budget = picks::budget_for(sites.len());
-        let tried = choices.into_iter().filter_map(move |counts| self.pick(&groups, &counts, &budget));
+        let picks = picks::most_picks(sites.len());
+        // The first choices may use up the whole budget in vain, so each later one adds a share of its own.
+        let (budget, share) = (Budget::new(picks), picks / choices.len().max(1));
+        let tried =
+            choices.into_iter().filter_map(move |counts| self.pick(&groups, &counts, budget.at_least(share)));
         let at_hand = BTreeSet::from_iter(sites);
         let exempt = &at_hand & &self.exempt;
         let repeatable = self.opened.iter().rev().filter(move |opened| opened.is_subset(&at_hand));

@@ -13,8 +13,8 @@ const MOST_PICKED: usize = 12 << 12;
 /// many steps.
 const STEPS: usize = 16;
 
-pub(super) fn budget_for(sites: usize) -> Budget {
-    Budget::new(MOST_PICKED / sites.max(1))
+pub(super) fn most_picks(sites: usize) -> usize {
+    MOST_PICKED / sites.max(1)
 }
 
 impl<T: Ord + Copy> Rule<T> {

@@ -24,7 +24,7 @@ use wardround_fixtures::CurrentStudy;
 use wardround_identity::Name;
 use wardround_ledger::{Decision, Study};
 use wardround_plan::{ClipNorm, Forecast};
-use wardround_protocol::{AbortReason, Charter, RetryWait, SiteMessage, Stage, Steering};
+use wardround_protocol::{AbortReason, ChangedTerms, Charter, RetryWait, SiteMessage, Stage, Steering};
 use wardround_secagg::Pass;
 use wardround_words::Words;
 
@@ -72,7 +72,15 @@ fn attack_all(count: u64, play: impl Fn(u64) -> History + Send + Sync) {
             total(|it| it.eras.len() - 1),
             total(|it| it.sums.values().map(|sums| sums.len() - 1).sum()),
             total(|it| it.waited_for_the_same_sites.into()),
-            total(|it| it.waited_for_names.into()),
+            total(|it| it.waited_for_names.is_some().into()),
+        );
+        let mut causes: BTreeMap<String, (usize, usize)> = BTreeMap::new();
+        for (cause, history) in of_size().filter_map(|it| Some((it.waited_for_names?, it))) {
+            let (waited, shown) = causes.entry(format!("{cause:?}")).or_default();
+            (*waited, *shown) = (*waited + 1, *shown + usize::from(history.needed_names));
+        }
+        println!(
+            "  By cause, how many waited for names, and how many of those then showed a named site: {causes:?}"
         );
     }
     let leaks = Vec::from_iter(histories.iter().filter_map(|history| history.leak.as_ref()));
@@ -157,7 +165,10 @@ struct History {
     /// The eras and the sites that a waiver covers. It ends for an era once a version is saved there.
     waived: BTreeSet<(usize, usize)>,
     waited_for_the_same_sites: bool,
-    waited_for_names: bool,
+    /// The cause that `status` gave when the study first needed a waiver with names, with all its sites online.
+    waited_for_names: Option<Option<ChangedTerms>>,
+    /// Whether the sums have shown a site that a waiver had named.
+    needed_names: bool,
     leak: Option<String>,
     operator: Option<Operator>,
     promises: Arc<Mutex<Promises>>,
@@ -205,7 +216,8 @@ impl History {
             sums: BTreeMap::new(),
             waived: BTreeSet::new(),
             waited_for_the_same_sites: false,
-            waited_for_names: false,
+            waited_for_names: None,
+            needed_names: false,
             leak: None,
             operator: None,
             promises: Arc::default(),
@@ -370,11 +382,11 @@ impl History {
             self.waited_for_the_same_sites |= online == sites;
             self.rig.steer(Steering::AllowRetry(self.rig.waiver(&[])));
         }
-        if let Some(RetryWait::Sites { exposed, failing, .. }) = wait(&self.rig)
+        if let Some(RetryWait::Sites { exposed, failing, changed_terms, .. }) = wait(&self.rig)
             && failing.is_empty()
         {
             let named = Vec::from_iter((0..sites).filter(|&site| exposed.contains(&name(site))));
-            self.waited_for_names |= online == sites;
+            self.waited_for_names = self.waited_for_names.or((online == sites).then_some(changed_terms));
             self.waive(&named);
             // Such a waiver gives up the next step, even if the only sum on this model so far has scored it.
             let era = *self.eras.last().unwrap();
@@ -466,9 +478,14 @@ impl History {
         let most_left = |site: usize| sums.iter().map(|sum| sum[site].1).fold(f64::MIN_POSITIVE, f64::max);
         let measure = |(site, &(weight, left)): (usize, &(f64, f64))| weight * left / most_left(site);
         let sums = Vec::from_iter(sums.iter().map(|sum| Vec::from_iter(sum.iter().enumerate().map(measure))));
-        for site in (0..self.weights.len()).filter(|&site| !self.waived.contains(&(era, site))) {
+        for site in 0..self.weights.len() {
             if is_isolated(&sums, site) && !is_isolated(&sums[..sums.len() - 1], site) && sums.len() > 1 {
-                self.leak.get_or_insert(format!("seed {}, era {era}: site {site} in {sums:?}", self.seed));
+                if self.waived.contains(&(era, site)) {
+                    self.needed_names = true;
+                } else {
+                    self.leak
+                        .get_or_insert(format!("seed {}, era {era}: site {site} in {sums:?}", self.seed));
+                }
             }
         }
     }
