@@ -6,10 +6,13 @@
 //! The ledger knows models by the hashes of their files. The node that takes an operator's request also compares their
 //! values, and so does every site.
 
-use wardround_identity::Digest;
+use std::collections::BTreeSet;
+
+use wardround_identity::{Digest, Name};
 use wardround_protocol::{Charter, Operation, Risk};
 use wardround_secagg::retry::SiteSet;
 
+use crate::combined_figures::exposes_more;
 use crate::{Command, Rejection, Roster, Studies, Study};
 
 impl Studies {
@@ -74,36 +77,56 @@ impl Studies {
         }
     }
 
-    /// A study keeps to the sites of its own first totals. If it continues or repeats another study, those must also keep to
-    /// the other's.
+    /// A study keeps to the sites of its own first totals. If it continues or repeats other studies, its charter must fix
+    /// those sites, so that they can be compared with the others' now.
     pub(crate) fn check_sums_stay_apart(&self, new: &Charter, roster: &Roster) -> Result<(), Rejection> {
         if !new.keeps_its_sites() || new.accepts(Risk::SameModel) {
             return Ok(());
         }
         let digest = new.digest();
-        let is_ours =
-            |model| model == new.first_model || self.comparisons.began_with_values_of(digest, model);
-        let is_too_near = |other: &&Study| {
-            other.charter.body.sums.0.keys().any(|name| new.sums.0.contains_key(name))
-                && other.sites_of_totals_at(is_ours).any(|sites| may_nearly_repeat(new, sites, roster))
-        };
-        self.iter().find(is_too_near).map_or(Ok(()), |other| Err(Rejection::SameSums(other.name().clone())))
+        let (mut totals, mut overlapping) = (BTreeSet::<BTreeSet<&Name>>::new(), None);
+        for other in
+            self.iter().filter(|it| it.charter.body.sums.0.keys().any(|name| new.sums.0.contains_key(name)))
+        {
+            let terms = &other.charter.body;
+            let is_ours =
+                |model| model == new.first_model || self.comparisons.began_with_values_of(digest, model);
+            let names = |sites: &SiteSet| {
+                BTreeSet::from_iter(
+                    roster.sites().filter(|(_, it)| sites.contains(it.number)).map(|(name, _)| name),
+                )
+            };
+            let mut sets = BTreeSet::from_iter(other.sites_of_totals_at(is_ours).map(names));
+            if other.newest().hash == terms.first_model && is_ours(terms.first_model) && !other.is_finished()
+            {
+                let may_overlap = terms
+                    .members
+                    .sites
+                    .as_ref()
+                    .is_none_or(|it| it.iter().any(|site| new.members.has_site(site)));
+                match terms.fixed_sites() {
+                    Some(sites) => _ = sets.insert(sites.iter().collect()),
+                    None if may_overlap => return Err(Rejection::SameSums(other.name().clone())),
+                    None => {}
+                }
+            }
+            if sets.iter().flatten().any(|site| new.members.has_site(site)) {
+                overlapping = Some(other.name());
+            }
+            totals.append(&mut sets);
+        }
+        let is_unsafe = |_: &&Name| new.fixed_sites().is_none_or(|own| exposes_a_site(&totals, own));
+        overlapping.filter(is_unsafe).map_or(Ok(()), |other| Err(Rejection::SameSums(other.clone())))
     }
 }
 
-/// Whether this charter allows a set of the enrolled sites that differs from the `earlier` one in one or two.
-fn may_nearly_repeat(charter: &Charter, earlier: &SiteSet, roster: &Roster) -> bool {
-    let (mut shared, mut lacking, mut further) = (0_u32, 0_u32, 0_u32);
-    for (name, site) in roster.sites() {
-        match (charter.members.has_site(name), earlier.contains(site.number)) {
-            (true, true) => shared += 1,
-            (false, true) => lacking += 1,
-            (true, false) => further += 1,
-            (false, false) => {}
-        }
-    }
-    let is_near = |dropped: u32, added: u32| {
-        (1..3).contains(&(lacking + dropped + added)) && shared - dropped + added >= charter.least_quorum
+/// Whether a total of the `new` sites, with the `earlier` ones, gives the part of one or two sites. They need not be enrolled.
+fn exposes_a_site(earlier: &BTreeSet<BTreeSet<&Name>>, new: &BTreeSet<Name>) -> bool {
+    let all = BTreeSet::from_iter(earlier.iter().flatten().copied().chain(new));
+    let numbered = |sites: &BTreeSet<&Name>| {
+        BTreeSet::from_iter(
+            (0..).zip(&all).filter(|(_, site)| sites.contains(*site)).map(|(number, _)| number),
+        )
     };
-    (0..=shared.min(2)).any(|dropped| (0..=further.min(2)).any(|added| is_near(dropped, added)))
+    exposes_more(&Vec::from_iter(earlier.iter().map(numbered)), &numbered(&new.iter().collect()))
 }

@@ -154,9 +154,9 @@ pub enum Rejection {
     #[error("spot checks are no longer needed, since every upload is now proven before it is counted")]
     NoSpotChecks,
     #[error(
-        "the study {0} has added up the same named sums on this model, and this one could count one or two other \
-         hospitals, whose own numbers would then be the difference. Sign a study that names that one's hospitals in `sites` \
-         and has their number as its `quorum`, or one with accepted_risks = [\"same_model\"]"
+        "the study {0} adds up the same named sums on this model, and the totals of such studies could differ by the numbers \
+         of one or two hospitals. Let that study save a version, and then start one that names its hospitals in `sites` and \
+         has their number as its `quorum`. Or sign a study with accepted_risks = [\"same_model\"]"
     )]
     SameSums(Name),
 }

@@ -1,5 +1,8 @@
 //! What follows from a charter's named sums.
 
+use std::collections::BTreeSet;
+
+use wardround_identity::Name;
 use wardround_model::{BadSums, Base, Copies, Layout, Optimizer, Trained};
 use wardround_plan::ClipNorm;
 
@@ -21,12 +24,16 @@ impl Charter {
         !self.sums.is_empty() && !self.accepts(Risk::ChangingSites)
     }
 
+    /// The sites that every version counts, if the charter names them and needs them all.
+    pub fn fixed_sites(&self) -> Option<&BTreeSet<Name>> {
+        self.members.sites.as_ref().filter(|sites| sites.len() <= self.least_quorum as usize)
+    }
+
     /// A study keeps to the sites of its own first version. So the runs of a series keep to each other's only if the charter
     /// leaves them no choice.
     pub fn check_runs_count_the_same_sites(&self) -> Result<(), RunsMayDiffer> {
         let has_several_runs = self.series.as_ref().is_some_and(|series| series.first_models.len() > 1);
-        let needs_all =
-            self.members.sites.as_ref().is_some_and(|sites| sites.len() <= self.least_quorum as usize);
+        let needs_all = self.fixed_sites().is_some();
         if has_several_runs && self.keeps_its_sites() && !needs_all { Err(RunsMayDiffer) } else { Ok(()) }
     }
 

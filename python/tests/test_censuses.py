@@ -1,0 +1,42 @@
+"""The totals of several censuses do not give one site's numbers."""
+
+import pytest
+
+import study
+from cluster import wait_for
+
+
+@pytest.mark.parametrize("case", ["enrols later", "has not run", "further sums", "regions"])
+def test_no_census_starts_whose_total_could_give_one_sites_count(scripted, case):
+    scripted.open("task.add(cases=10 + site)", samples=[100] * (7 if case == "regions" else 4))
+    sites = scripted.sites
+
+    def starts(name: str, named: list[str] | None, sums: tuple[str, ...] = ("cases",)) -> bool:
+        terms = {"name": name, "train": False, "rounds": 1, "expected_training_s": 600}
+        terms |= dict.fromkeys(["invite", "quorum"], len(named or sites))
+        terms |= {"sites": named} if named else {}
+        study.write(scripted.folder, terms | {"sums": {it: {"limit": 99} for it in sums}})
+        (scripted.folder / "charter.json").unlink(missing_ok=True)
+        scripted.run("study sign study.toml --root root --out charter.json")
+        done = scripted.attempt("study start study.toml --charter charter.json --kit operator --timeout 300s")
+        assert done.returncode == 0 or "the same named sums" in done.stderr
+        return done.returncode == 0
+
+    if case == "regions":
+        assert starts("north", sites[:3])
+        assert starts("south", sites[3:6])
+        assert not starts("all", sites)
+        assert starts("both", sites[:6])
+        return
+    assert starts("first", None)
+    if case == "has not run":
+        assert not starts("second", sites[:3])
+        return
+    scripted.start_agents(*sites)
+    wait_for(lambda: all(map(scripted.has_exited, sites)), "the first study to end")
+    if case == "enrols later":
+        assert not starts("second", None)
+        assert not starts("third", [*sites, "newcomer"])
+    else:
+        assert not starts("second", sites[:3], ("cases", "deaths"))
+    assert starts("same", sites, ("cases", "deaths"))
