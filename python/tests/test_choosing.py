@@ -211,3 +211,16 @@ def test_a_version_with_too_few_mistakes_to_show_is_the_best_and_the_patience_ru
     assert "to hide a small count" in scripted.attempt("status --kit operator").stdout
     scripted.write("audit.jsonl", scripted.attempt("audit export --kit operator", check=True).stdout)
     scripted.run("audit verify audit.jsonl --kit operator")
+
+
+def test_a_loss_that_counts_too_few_mistakes_to_show_is_ranked_too(scripted):
+    scripted.open("""
+        task.evaluate(loss=[150, 60, 1][min(task.version, 2)] / 300, records=300)
+        new["w"] += 1e-3 * draw(1000, task.version, site)
+    """)
+    assert scripted.sign(rounds=3, exact_metrics=True, best={"metric": "loss"})
+    scripted.launch()
+    scripted.operate("study resume")
+    wait_for(lambda: scripted.status()["finished"], "the study to end")
+    best = scripted.status()["best"]
+    assert (best["version"], best["value"]) == (2, 4.5 / 900)

@@ -58,7 +58,8 @@ impl Pooling<'_> {
         if loss.is_none() && scores.is_none() && self.terms.named.is_empty() {
             return None;
         }
-        let mean_loss = loss.as_ref().and_then(|(_, loss)| Some(loss.total?.value / loss.records? as f64));
+        let mut mean_loss =
+            loss.as_ref().and_then(|(_, loss)| Some(loss.total?.value / loss.records? as f64));
 
         let mut tallies = Vec::new();
         tallies.extend(
@@ -89,12 +90,15 @@ impl Pooling<'_> {
             if draft.is_hidden() {
                 let ranked = self.ranked.filter(|it| it.metric == name);
                 let bound = ranked.and_then(|it| draft.bound(self.disclosure, it.is_more_better));
-                if let Some((figure, (bound, error))) = named.get_mut(name).zip(bound) {
-                    *figure = Some(bound);
-                    provenance.sites.insert(name.into(), sites);
-                    provenance.errors.insert(name.into(), error);
-                } else {
+                let Some((bound, error)) = bound.filter(|_| name != "auroc") else {
                     provenance.hidden.insert(name.into());
+                    continue;
+                };
+                provenance.sites.insert(name.into(), sites);
+                provenance.errors.insert(name.into(), error);
+                match named.get_mut(name) {
+                    Some(figure) => *figure = Some(bound),
+                    None => (mean_loss, extent) = (bound.value(), Some((sites, draft.tally.records?))),
                 }
                 continue;
             }
@@ -109,7 +113,7 @@ impl Pooling<'_> {
         let (sites, records) = extent.unwrap_or_default();
         let loss = mean_loss.filter(|_| provenance.sites.contains_key("loss"));
         if let Some(loss) = loss.filter(|_| !self.terms.exact && !has_consent) {
-            provenance.errors.insert("loss".into(), error_of_loss(loss, records, sites));
+            *provenance.errors.entry("loss".into()).or_default() += error_of_loss(loss, records, sites);
         }
         let loss_millionths =
             loss.filter(|loss| (0.0..1e13).contains(loss)).map(|loss| (loss * MILLION).round() as u64);

@@ -156,6 +156,15 @@ fn a_small_count_in_the_ranked_metric_gives_the_same_bound_whatever_it_is() {
 }
 
 #[test]
+fn a_low_rate_of_errors_in_percent_has_a_bound_too() {
+    let pool = |cases| CENSUS.ranked(false).pool(&[column(MetricKind::Mean, &flag(cases, 100.0, 0.0))]);
+    let [one, four, five] = [[1, 0, 0, 0, 0], [1, 1, 1, 1, 0], [1; 5]].map(pool);
+    let value = |it: &Metrics| it.named["0"].as_ref().unwrap().value().unwrap();
+    assert!(one == four && one.has_every_site("0"));
+    assert!((value(&four) / value(&five) - 0.9).abs() < 1e-9);
+}
+
+#[test]
 fn no_bound_flatters_a_version_or_stands_for_half_of_the_records() {
     for (is_more_better, value, records) in
         [(true, 0.0, 100), (false, 1.0, 100), (true, 1.0, 3), (false, 0.0, 3)]
