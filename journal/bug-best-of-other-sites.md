@@ -1,6 +1,6 @@
 # A site's absence can choose the best version
 
-**This bug is open** if the site on which the model does best leaves for good, and if a study's sites differ in nearly every round.
+**This bug is open** if a study's sites differ in nearly every round, and if a model gets worse in the very round in which its sites change. No rule can be right in all such cases.
 
 **Who found it.** The manual said that the sites of two figures can differ, and the list of known bugs has it as K20.
 
@@ -8,19 +8,25 @@
 
 **The cause.** Every figure was compared with every other, whichever sites it came from. The sites' own figures are hidden, so a missing one cannot be filled in.
 
-**The fix.** A figure is passed over if its sites are only a part of those of the last figure that was compared. It then counts neither for the best version nor for the patience. A first form did so three times in a row, and then compared the figures as they were. An independent test (ZB14) broke it with a site that missed only the first round, and with four that each missed one.
+## The first rule
 
-[The rule](../crates/core/protocol/src/charter/panel.rs) now waits for up to twelve figures if the missing sites take turns. When a site joins, or has been missing for longer than three, it links the two series as a price index does when its basket changes: the jump counts as no gain, and is taken out of all later figures.
-That is off by the true gain of those few rounds, which is small near the best version. Figures of the best version's own sites are always compared directly.
+A figure was passed over if its sites were only a part of those of the last figure that was compared. It then counted neither for the best version nor for the patience. A first form did so three times in a row, and then compared the figures as they were. An independent test (ZB14) broke it with a site that missed only the first round, and with four that each missed one.
 
-A test of that fix found two ways in which a version won although the same sites had scored it worse. Going back kept the jump of sites that had been revoked (QE1), and a site's leaving and its return each won a tie (QE2).
-So the rule remembers its last eight sets of sites, takes the nearest of them after going back, and places a jump at the first figure that lacked the site.
-A third test (QH1) showed that a set from a steep first round then got that round's gain a second time. So only the best version's own set may recur with a better score than the last. By reading, the first figure after going back can still get such a gain. The table below is from before these changes.
+The second form waited for up to twelve figures. When a site joined, or had been missing for longer than three, it linked the two series as a price index does when its basket changes: the jump counted as no gain.
+It needed two more corrections (QE1 and QE2, and then QH1), and ended with six pieces of state. The next independent tests and a second reading broke it in six more ways:
+
+- After going back, the scale of a steep first round gave a worse version a large gain.
+- If the sites changed while the study went back, their jump was never taken out (ZC2).
+- One spike just before a site returned held the best version back for good (ZC3).
+- If the first two rounds lacked different sites, the untrained model stayed the best.
+- [Undoing a way back forgot the best version](bug-undone-return-forgets-the-best.md), and [so did the upgrade](bug-upgrade-forgets-the-best.md).
+
+The histories' checker had found none of these, since it was a second copy of the rule.
 
 We simulated each rule on 600 studies of 40 rounds, with five unequal sites unless stated. The loss falls from 0.7 and then slowly rises, and the sites' own levels have a standard deviation of 0.3.
 The table has the mean by which the chosen version's loss over all sites exceeds the true best, in thousandths.
 
-| The sites | Release 0.4.0 | Pass over three | Link every change | Link only joining or leaving | The same, but believe a loss that rises as sites leave (chosen) |
+| The sites | Release 0.4.0 | Pass over three | Link every change | Link only joining or leaving | The same, but believe a loss that rises as sites leave |
 |---|---|---|---|---|---|
 | One is away for 4 to 14 rounds | 4.8 | 5.4 | 1.0 | 1.0 | 0.9 |
 | One joins late | 5.2 | 5.2 | 0.3 | 0.3 | 0.3 |
@@ -32,9 +38,35 @@ The table has the mean by which the chosen version's loss over all sites exceeds
 | Three are invited at random | 8.0 | 8.0 | 20.2 | 8.0 | 8.0 |
 | 300 of 400 are invited (100 studies) | 4.6 | 4.6 | 4.6 | 4.6 | 4.6 |
 
-**What is left.** No rule on these figures is always right. Two studies can have the very same figures, and differ only in the loss that an absent site would have had, so that their best versions differ.
-Scoring the old best version again on today's sites would tell them apart. But its two figures would then differ by one site, and [give that site's own](bug-figures-of-one-model.md). Blurred counts also move a small AUROC.
+## The fix
 
-**The tests** are `a_round_that_lacks_a_site_neither_chooses_the_best_version_nor_uses_up_the_patience` in the `ledger` suite, and the four that follow it. The last is the expected failure.
+[The rule](../crates/core/protocol/src/charter/panel.rs) now keeps only the list of figures and of ways back, and works out each score from the figures of the version's ancestors. It measures progress between figures of the same sites, and a set's first figure is only its baseline. [The manual](../docs/choosing-a-model.md#keep-the-best-version) has the details.
+A loss that rises as sites leave is no longer always believed. It is put down to those sites if the remaining ones' losses add up to no more than all sites' did before, which is the most that a leaving can explain.
 
-**The cost.** A version whose round lacked a site cannot be the best, even if it truly is. A study with dropouts may train for more rounds before its patience runs out. If a model gets much worse in the very round in which a site joins, that is taken for the site's doing.
+[`bench/best_version.py`](../bench/best_version.py) draws 400 studies of 40 rounds with a patience of 5 for each row. The numbers mean the same as above.
+
+| The sites | Release 0.4.0 | The first rule | Baselines that believe every rise | Baselines (chosen) | A regression |
+|---|---|---|---|---|---|
+| One is away for 4 to 14 rounds | 7.5 | 3.2 | 4.3 | 0.4 | 1.3 |
+| One joins late | 6.1 | 0.3 | 0.3 | 0.3 | 1.2 |
+| One leaves for good | 6.0 | 4.7 | 5.3 | 0.4 | 1.3 |
+| One leaves because the model is spoiled | 1.1 | 1.6 | 1.1 | 9.8 | 390 |
+| The same, and each drops out of 10% of rounds | 29 | 13 | 10 | 32 | 133 |
+| Each drops out of 10% of rounds | 38 | 3.4 | 0.7 | 0.7 | 2.5 |
+| Each drops out of 25% | 48 | 14 | 3.1 | 3.1 | 5.1 |
+| Twelve sites, and 10% | 29 | 6.0 | 3.3 | 3.2 | 1.4 |
+| Twelve sites, and 25% | 46 | 35 | 19 | 19 | 4.7 |
+| Three are invited at random | 53 | 53 | 22 | 16 | 7.3 |
+| 300 of 400 are invited | 4.5 | 4.5 | 4.3 | 4.3 | 2.5 |
+
+In studies of 15 rounds that never stop improving, the chosen rule also beat or matched both earlier ones, except with a spoiled model, and with three sites at random (27 against 21).
+
+**What failed.** The regression fits a level for each site and a smooth curve of training. It is the best rule for samples, but it takes a spoiled model for a change of sites, and then delivers a model that is far worse. It would also need every replica and auditor to solve the same equations bit for bit.
+
+**Why the rest cannot be fixed.** Two studies can have the very same figures, and differ only in the loss that an absent site would have had, so that their best versions differ. Any rule on the figures is wrong in one of them.
+Only a new figure tells them apart, which is that of the old best version on today's sites. If the sites differ in one or two, its two figures [give those sites' own](bug-figures-of-one-model.md), which another promise forbids. If they differ in more, every site would have to fetch and score a second model in each round, which no existing trainer does. Blurred counts also move a small AUROC.
+
+**The tests** are `a_round_that_lacks_a_site_neither_chooses_the_best_version_nor_uses_up_the_patience` in [`choosing.rs`](../crates/core/ledger/tests/ledger/choosing.rs), and those that follow it, up to the expected failure.
+The histories' checker now also demands something that does not depend on the rule: the best version's own sites have not scored another ranked version better.
+
+**The cost.** The first version that a new set of sites scores usually cannot be the best, even if it truly is. A study with dropouts or samples trains for more rounds before its patience runs out. A model that is spoiled only a little, in the round in which a site leaves, can become the best.

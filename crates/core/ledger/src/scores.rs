@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::Name;
 use wardround_model::Metrics;
 use wardround_protocol::release::Format;
-use wardround_protocol::{Best, BestRule, Charter, Panel, Patience, Ranked};
+use wardround_protocol::{Best, Charter, Panel, Patience, Ranked};
 
 use crate::format_8::Since9;
 use crate::import;
@@ -13,15 +13,18 @@ use crate::shown_figures::ShownFigures;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Scores {
     latest: Option<Metrics>,
-    /// Each version that was the best in its time, with its score. Going back can make an earlier one the best again.
+    /// In format 8: each version that was the best in its time, with its figure. Going back can make an earlier one the best again.
     bests: Vec<(u64, f64)>,
     patience: Patience,
     /// The last version that a scoring round has evaluated.
     scored: Option<u64>,
     pub shown: Since9<ShownFigures>,
-    /// Every figure with its version, so that the best of those that are kept can be found when a study goes back.
-    figures: Since9<Vec<(u64, Ranked)>>,
     panel: Since9<Panel>,
+    best: Since9<Option<(u64, Ranked)>>,
+    /// Format 8 kept the figures of only some of the versions before this one.
+    all_kept_from: Since9<u64>,
+    /// The best versions that going back has given up, until another round is counted. The root may yet undo that.
+    given_up: Since9<Vec<u64>>,
 }
 
 /// What a round's sites have reported of the version that they received.
@@ -52,10 +55,22 @@ impl Scores {
     }
 
     pub fn best(&self, charter: &Charter) -> Option<Best> {
-        let (rule, &(version, score)) = charter.best.as_ref().zip(self.bests.last())?;
-        let ranked = self.figures.iter().rfind(|(it, ranked)| *it == version && ranked.score == score);
-        let value = ranked.map_or(score, |(_, ranked)| ranked.figure);
+        let best = self.best.map(|(version, ranked)| (version, ranked.figure)).or(self.bests.last().copied());
+        let (rule, (version, value)) = charter.best.as_ref().zip(best)?;
         Some(Best { version, metric: rule.metric.clone(), site: rule.site.clone(), value })
+    }
+
+    /// The versions that would be the best again if the last ways back were undone.
+    pub fn given_up_bests(&self) -> impl Iterator<Item = u64> {
+        self.given_up.iter().copied()
+    }
+
+    /// `sites_of` gives the sites that last evaluated a version.
+    pub fn begin_format_9(&mut self, charter: &Charter, newest: u64, sites_of: impl Fn(u64) -> Vec<Name>) {
+        let bests = std::mem::take(&mut self.bests);
+        *self.panel = Panel::after_format_8(charter, &bests, self.latest.as_ref(), sites_of);
+        *self.best = bests.last().map(|&(version, figure)| (version, Ranked::as_shown(figure)));
+        *self.all_kept_from = newest;
     }
 
     pub fn has_patience_run_out(&self, charter: &Charter) -> bool {
@@ -86,40 +101,26 @@ impl Scores {
         self.patience = Patience::default();
     }
 
-    /// The study goes back to this version. The later ones were given up for a reason, so none of them stays the best.
+    /// The study goes back to this version, and gives it the number `copy`. The later ones were given up for a reason, so
+    /// none of them stays the best.
     pub fn go_back_to(
         &mut self,
         version: u64,
+        copy: u64,
         is_deleted: impl Fn(u64) -> bool,
         charter: &Charter,
         format: Format,
     ) {
         self.remember_format_8();
-        let Self { mut bests, mut figures, panel, shown, .. } = std::mem::take(self);
-        self.shown = shown;
-        bests.retain(|&(it, _)| it <= version);
-        let is_best_lost = bests.last().is_some_and(|&(best, _)| is_deleted(best));
-        // Otherwise a deleted one stays in the list, since going back further must notice that it is lost.
-        if is_best_lost || format.is_8() {
-            bests.retain(|&(it, _)| !is_deleted(it));
-        }
-        figures.retain(|&(it, _)| it <= version && !is_deleted(it));
-        (self.bests, self.figures, self.panel) = (bests, figures, panel);
-        self.panel.go_back();
-        if let Some(rule) = charter.best.as_ref().filter(|_| is_best_lost && !format.is_8()) {
-            self.rank_again(rule);
-        }
-    }
-
-    /// Finds the best among the versions that are kept. Format 8 remembered only the former bests, and those alone could make
-    /// the untrained model the best. So they count only beside later figures.
-    fn rank_again(&mut self, rule: &BestRule) {
-        let mut all = std::mem::take(&mut self.bests);
-        all.extend(self.figures.iter().map(|(version, ranked)| (*version, ranked.score)));
-        all.sort_by_key(|&(version, _)| version);
-        if !self.figures.is_empty() {
-            all.into_iter().for_each(|(version, figure)| self.compare(version, figure, rule));
-        }
+        (self.latest, self.patience, self.scored) = (None, Patience::default(), None);
+        self.bests.retain(|&(it, _)| it <= version && !is_deleted(it));
+        let Some(rule) = charter.best.as_ref().filter(|_| !format.is_8()) else { return };
+        self.given_up.extend(self.best.map(|(best, _)| best));
+        self.panel.go_back(copy, version);
+        // If the true best is lost, the few figures of format 8 alone could make the untrained model the best.
+        let is_known = self.panel.best(rule, |_| true).is_some_and(|(best, _)| !is_deleted(best))
+            || self.panel.best(rule, |it| it >= *self.all_kept_from && !is_deleted(it)).is_some();
+        *self.best = self.panel.best(rule, |it| is_known && !is_deleted(it));
     }
 
     fn remember_format_8(&mut self) {
@@ -135,21 +136,22 @@ impl Scores {
         let is_again = self.has_scored(version);
         self.shown.note(version, metrics.as_ref(), is_again);
         self.latest = metrics;
+        self.given_up.clear();
         let (rule, metrics) = charter.best.as_ref().zip(self.latest.as_ref())?;
         let figure = if format.is_8() {
             rule.figure(metrics).map(Ranked::as_shown)
         } else {
-            self.panel.rank(charter, metrics, sites)
+            self.panel.rank(charter, version, metrics, sites)
         }?;
-        self.figures.push((version, figure));
-        self.compare(version, figure.score, rule);
-        Some(figure)
-    }
-
-    /// Of two equal versions, the earlier stays the best.
-    fn compare(&mut self, version: u64, figure: f64, rule: &BestRule) {
-        if self.bests.last().is_none_or(|&(_, best)| rule.gain(figure, best) > 0.0) {
-            self.bests.push((version, figure));
+        // Of two equal versions, the earlier stays the best.
+        let beats = |best| rule.gain(figure.score, best) > 0.0;
+        if format.is_8() {
+            if self.bests.last().is_none_or(|&(_, best)| beats(best)) {
+                self.bests.push((version, figure.score));
+            }
+        } else if self.best.is_none_or(|(_, best)| beats(best.score)) {
+            *self.best = Some((version, figure));
         }
+        Some(figure)
     }
 }

@@ -226,6 +226,7 @@ impl Study {
         self.calibration.go_back_to(self.opened_sums.note_restored(index, format), format);
         self.scores.go_back_to(
             earlier.number,
+            self.newest().number + 1,
             |version| self.versions.is_deleted(version),
             &self.charter.body,
             format,

@@ -44,6 +44,13 @@ impl Study {
         if self.has_patience_run_out() && self.course.has_amendment() {
             self.scores.renew_patience();
         }
+        self.scores.begin_format_9(&self.charter.body, self.newest().number, |version| {
+            let sites =
+                self.versions.index_of(version).and_then(|index| self.opened_sums.opened_on(index).last());
+            let counted =
+                shared.roster.sites().filter(|(_, site)| sites.is_some_and(|it| it.contains(site.number)));
+            counted.map(|(name, _)| name.clone()).collect()
+        });
         let trainer_settings = self.settings().trainer_settings.clone();
         let is_scored = self.scores.has_scored(self.newest().number);
         self.opened_sums.begin_format_9(

@@ -1,5 +1,7 @@
 //! The best version, patience, and the round that scores the last version.
 
+use std::ops::Range;
+
 use wardround_fixtures::CurrentStudy;
 use wardround_ledger::{Decision, Outcome, Rejection, Study};
 use wardround_model::{Metrics, Provenance};
@@ -150,13 +152,15 @@ fn a_round_that_lacks_a_site_neither_chooses_the_best_version_nor_uses_up_the_pa
         rig.order(Decision::Save(edited(rig.numbered_version(), |it| it.metrics = Some(loss(figure)))));
     };
     let mut rig = with_patience(100);
-    for (sites, figure) in [(5, 5.0), (4, 1.0), (5, 4.0), (5, 3.0), (4, 0.9), (4, 0.8), (4, 0.7)] {
+    for (sites, figure) in [(5, 5.0), (4, 1.0), (5, 4.0), (5, 3.0), (4, 0.9)] {
         save_with(&mut rig, sites, figure);
     }
     assert_eq!((best(&rig), study(&rig).has_patience_run_out()), (3, false));
-    // By now the site seems to have left for good.
+    save_with(&mut rig, 4, 0.95);
+    assert_eq!((best(&rig), study(&rig).has_patience_run_out()), (3, false));
+    // The same four sites now show progress.
     save_with(&mut rig, 4, 0.6);
-    assert_eq!(best(&rig), 7);
+    assert_eq!(best(&rig), 6);
 }
 
 #[test]
@@ -187,17 +191,78 @@ fn the_sites_of_a_steep_first_round_get_no_gain_when_they_recur() {
 }
 
 #[test]
+fn the_sites_of_a_steep_first_round_get_no_gain_after_going_back() {
+    let mut rig = after_figures(None, &[(4, 2.3), (7, 1.0), (7, 0.5), (7, 0.6), (7, 0.7)]);
+    restore(&mut rig, 3);
+    report(&mut rig, &[(4, 0.65), (4, 0.7)]);
+    assert_eq!(best(&rig), 2);
+}
+
+#[test]
 fn going_back_to_before_a_site_joined_takes_its_jump_back() {
-    let rig = after_figures(None, &[]);
-    let (charter, sites) = (&study(&rig).charter.body, Vec::from_iter((0..5).map(name)));
-    for with_newcomer in [5.0, 0.1] {
-        let mut panel = wardround_protocol::Panel::default();
-        for (count, figure) in [(4, 0.9), (5, with_newcomer)] {
-            panel.rank(charter, &loss(figure), &sites[..count]).unwrap();
-        }
-        panel.go_back();
-        assert_eq!(panel.rank(charter, &loss(0.95), &sites[..4]).map(|it| it.score), Some(0.95));
+    for with_newcomers in [5.0, 0.1] {
+        let mut rig = after_figures(None, &[(4, 0.9), (7, with_newcomers), (7, with_newcomers)]);
+        restore(&mut rig, 0);
+        rig.steer(Steering::AllowRetry(rig.waiver(&[0, 1, 2, 3, 4, 5, 6])));
+        report(&mut rig, &[(4, 0.95), (4, 0.901)]);
+        assert_eq!(best(&rig), 0);
+        report(&mut rig, &[(4, 0.899)]);
+        assert_eq!(best(&rig), 6);
     }
+}
+
+#[test]
+fn a_spike_just_before_the_sites_change_does_not_hold_the_best_version_back() {
+    for (before, after) in [(4, 5), (5, 4)] {
+        let start = [(5, 1.0), (5, 0.9), (before, 0.8), (before, 0.7), (before, 1.5)];
+        assert_eq!(best(&after_figures(None, &[&start[..], &[(after, 0.6), (after, 0.55)]].concat())), 6);
+    }
+}
+
+#[test]
+fn a_site_that_is_dropped_while_the_study_goes_back_does_not_choose_the_best_version() {
+    let mut rig = after_figures(None, &[(7, 3.0), (7, 2.9), (7, 2.95), (7, 3.0)]);
+    restore(&mut rig, 2);
+    report(&mut rig, &[(4, 2.55), (4, 2.6), (4, 2.65), (4, 2.7), (4, 2.75)]);
+    assert_eq!(best(&rig), 1);
+}
+
+#[test]
+fn undoing_a_way_back_makes_the_same_version_the_best_again() {
+    let mut rig = after_figures(None, &[]);
+    retain(&mut rig, |it| (it.last, it.versions) = (2, [1].into()));
+    report(&mut rig, &[0.9, 0.8, 0.6, 0.3, 0.1, 0.4, 0.5].map(|it| (4, it)));
+    restore(&mut rig, 1);
+    rig.play_until(Stage::Keys);
+    retain(&mut rig, |it| (it.last, it.versions) = (2, [0, 1].into()));
+    assert!(best(&rig) == 1 && kept(&rig).contains(&4));
+    restore(&mut rig, 7);
+    report(&mut rig, &[(4, 0.55)]);
+    assert_eq!(best(&rig), 4);
+    restore(&mut rig, 1);
+    report(&mut rig, &[(7, 0.9)]);
+    assert!(best(&rig) == 1 && !kept(&rig).contains(&4));
+}
+
+#[test]
+fn a_site_that_upgrades_late_does_not_choose_the_best_version() {
+    let mut rig = under_rule(Rig::signed_in_format_8, None, 100);
+    report(&mut rig, &[(5, 0.7), (5, 0.55), (5, 0.6), (5, 0.65)]);
+    rig.upgrade();
+    report(&mut rig, &[(4, 0.3), (4, 0.29), (5, 0.67), (5, 0.66)]);
+    assert_eq!(best(&rig), 1);
+    report(&mut rig, &[(5, 0.54)]);
+    assert_eq!(best(&rig), 8);
+}
+
+#[test]
+fn the_untrained_model_does_not_win_because_the_first_two_rounds_lack_different_sites() {
+    let mut rig = with_patience(100);
+    for (sites, figure) in [(0..4, 1.0), (1..5, 5.0), (0..5, 4.0), (0..5, 3.5), (0..5, 3.0)] {
+        assert!(!study(&rig).has_patience_run_out());
+        report_from(&mut rig, sites, figure);
+    }
+    assert_eq!(best(&rig), 4);
 }
 
 #[test]
@@ -216,10 +281,20 @@ fn a_spoiled_version_on_which_a_site_fails_is_not_the_best() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: best-of-other-sites")]
 fn the_best_version_does_not_stay_behind_when_the_easiest_site_leaves_for_good() {
     let rig = after_figures(None, &[(5, 2.0), (5, 1.9), (4, 2.8), (4, 2.7), (4, 2.6), (4, 2.5), (4, 2.4)]);
-    assert!(best(&rig) == 6, "known issue: best-of-other-sites: version {} is the best", best(&rig));
+    assert_eq!(best(&rig), 6);
+}
+
+#[test]
+#[should_panic(expected = "known issue: best-of-other-sites")]
+fn an_easy_sample_of_sites_does_not_choose_the_best_version() {
+    let mut rig = after_figures(None, &[]);
+    // Site `n` has a loss of `n + 1`, which falls by 0.1 with each version.
+    for (first, figure) in [2.5, 3.4, 4.3, 5.2].into_iter().enumerate() {
+        report_from(&mut rig, first..first + 4, figure);
+    }
+    assert!(best(&rig) == 3, "known issue: best-of-other-sites: version {} is the best", best(&rig));
 }
 
 #[test]
@@ -239,12 +314,22 @@ fn with_patience(rounds: u64) -> Rig {
 /// Each round counts so many sites, which report this loss.
 fn after_figures(patience: Option<u32>, rounds: &[(usize, f64)]) -> Rig {
     let mut rig = under_rule(Rig::signed, patience, 100);
-    for &(sites, figure) in rounds {
-        rig.seal_with(0..sites);
-        open_sum(&mut rig);
-        rig.order(Decision::Save(edited(rig.numbered_version(), |it| it.metrics = Some(loss(figure)))));
-    }
+    report(&mut rig, rounds);
     rig
+}
+
+fn report(rig: &mut Rig, rounds: &[(usize, f64)]) {
+    rounds.iter().for_each(|&(sites, figure)| report_from(rig, 0..sites, figure));
+}
+
+/// The first four sites have 100 records each, and the others 300.
+fn report_from(rig: &mut Rig, sites: Range<usize>, figure: f64) {
+    let records = sites.clone().map(|site| if site < 4 { 100 } else { 300 }).sum();
+    rig.seal_with(sites);
+    open_sum(rig);
+    let mut metrics = Metrics { records, ..loss(figure) };
+    metrics.provenance.as_mut().unwrap().evaluated_version = rig.version();
+    rig.order(Decision::Save(edited(rig.numbered_version(), |it| it.metrics = Some(metrics))));
 }
 
 type Edit = Box<dyn FnOnce(&mut Charter)>;

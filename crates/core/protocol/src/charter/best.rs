@@ -45,8 +45,8 @@ pub struct Ranked {
     pub figure: f64,
     /// What versions are compared by. It is the figure without the jumps at which sites came or went.
     pub score: f64,
-    /// Whether this figure has such a jump. It then says nothing about progress, and uses up no patience.
-    pub has_jumped: bool,
+    /// It is unset while a lack of progress may be only such a jump.
+    pub uses_patience: bool,
 }
 
 /// How long a study has waited for a better figure.
@@ -105,7 +105,7 @@ impl BestRule {
 impl Ranked {
     /// For a figure that is compared as it is.
     pub fn as_shown(figure: f64) -> Self {
-        Self { figure, score: figure, has_jumped: false }
+        Self { figure, score: figure, uses_patience: true }
     }
 }
 
@@ -114,7 +114,7 @@ impl Patience {
     pub fn note(&mut self, rule: &BestRule, ranked: Ranked) {
         if self.to_beat.is_none_or(|to_beat| rule.gain(ranked.score, to_beat) > rule.min_delta) {
             *self = Self { to_beat: Some(ranked.score), waited: 0 };
-        } else if !ranked.has_jumped {
+        } else if ranked.uses_patience {
             self.waited = self.waited.saturating_add(1);
         }
     }

@@ -1,151 +1,241 @@
-//! Makes the pooled figures of rounds with different sites comparable. `journal/bug-best-of-other-sites.md` has the trials.
+//! Ranks versions whose pooled figures come from different sites. `journal/bug-best-of-other-sites.md` has the trials.
+//!
+//! A round that lacks the site on which the model does worst looks like a great improvement. So progress is measured only
+//! between figures of the same sites. A set's first figure since the best version is just its *baseline*: it is taken to
+//! be as good as the last version that was measured. Only where no set recurs are figures compared as they are.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::Name;
+use wardround_identity::{Digest, Name};
 use wardround_model::Metrics;
 
 use super::{BestRule, Charter, Mode, Ranked};
 
-/// The sites whose pooled figures a study compares.
-///
-/// A round that lacks the site on which the model does worst would otherwise look like a great improvement. So such a round
-/// is passed over. If a site joins, or leaves for long, the jump in the figure is taken out of all later ones.
+/// All figures by which a study has ranked its versions.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Panel {
-    /// That of the last figure that was compared.
-    scale: Scale,
-    /// Those of the latest different sets of sites, the newest last. A set that returns needs no new estimate.
-    known_scales: Vec<Scale>,
-    /// The score of the last figure that was compared. There is none after going back.
-    last_score: Option<f64>,
-    /// The best score since the study last went back, with its scale.
-    best: Option<(f64, Scale)>,
-    /// Set if sites have come and gone at once, and no set has come twice since. That is usual if a study invites a sample.
-    is_sampled: bool,
-    /// Each figure that was passed over since the last one was compared, after the sites that it lacked.
-    absences: Vec<(BTreeSet<Name>, f64)>,
+    figures: Vec<Figure>,
+    /// For each time that the study went back, the new version and the one that it copies.
+    returns: Vec<(u64, u64)>,
 }
 
-/// Turns the figures of one set of sites into scores, by one figure whose score is known.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Figure {
+    version: u64,
+    value: f64,
+    sites: Sites,
+    /// It is 0 if their number is unknown.
+    records: u64,
+    /// For the next figure of these sites.
+    scale: Scale,
+    /// A baseline has none.
+    score: Option<f64>,
+    /// Whether it was compared with an earlier figure of its own sites.
+    is_measured: bool,
+    was_the_best: bool,
+}
+
+/// The set of sites behind a figure.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Sites {
+    count: u32,
+    digest: Digest,
+}
+
+/// Turns the figures of one set of sites into scores, by one figure whose score is known. The default changes nothing.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct Scale {
-    sites: BTreeSet<Name>,
     figure: f64,
     score: f64,
 }
 
 impl Panel {
-    /// After so many figures in a row without a site, the study takes that one to have left.
-    const LONGEST_ABSENCE: usize = 3;
-    /// No more figures in a row are passed over, even if the missing sites take turns.
-    const MOST_PASSED_OVER: usize = 12;
-    const MOST_KNOWN_SCALES: usize = 8;
+    /// If none of the last so many figures was measured, a figure can win as it is.
+    const MOST_BASELINES: usize = 6;
+    /// After so many figures in a row that were not measured, those use up the patience too.
+    const MOST_WITHOUT_PATIENCE: usize = 12;
+    /// In versions.
+    const LONGEST_SPIKE: u64 = 2;
 
-    /// Takes the [figure](BestRule::figure) of a round that has counted these sites. `None` if it is passed over.
-    pub fn rank(&mut self, charter: &Charter, metrics: &Metrics, sites: &[Name]) -> Option<Ranked> {
+    /// Begins with the figures that format 8 kept, and compared as they were: those of the former `bests`, and the `latest`.
+    pub fn after_format_8(
+        charter: &Charter,
+        bests: &[(u64, f64)],
+        latest: Option<&Metrics>,
+        sites_of: impl Fn(u64) -> Vec<Name>,
+    ) -> Self {
+        let Some(rule) = &charter.best else { return Self::default() };
+        let old = |version, value, records, was_the_best| Figure {
+            version,
+            value,
+            sites: Sites::of(&sites_of(version), charter, rule),
+            records,
+            scale: Scale::default(),
+            score: Some(value),
+            is_measured: true,
+            was_the_best,
+        };
+        let mut figures = Vec::from_iter(bests.iter().map(|&(version, value)| old(version, value, 0, true)));
+        if let Some(latest) = latest
+            && let Some((value, provenance)) = rule.figure(latest).zip(latest.provenance.as_ref())
+            && bests.last().is_some_and(|&(best, _)| best < provenance.evaluated_version)
+        {
+            let records = latest.records_of(&rule.metric).unwrap_or(0);
+            figures.push(old(provenance.evaluated_version, value, records, false));
+        }
+        Self { figures, returns: Vec::new() }
+    }
+
+    /// Takes a version's [figure](BestRule::figure) from a round that has counted these sites. `None` if it is not ranked.
+    pub fn rank(
+        &mut self,
+        charter: &Charter,
+        version: u64,
+        metrics: &Metrics,
+        sites: &[Name],
+    ) -> Option<Ranked> {
         let rule = charter.best.as_ref()?;
-        let figure = rule.figure(metrics)?;
-        if rule.site.is_some() {
-            return Some(Ranked::as_shown(figure));
-        }
-        // A site whose own figures are shown is in no pooled one.
-        let sites =
-            BTreeSet::from_iter(sites.iter().filter(|it| !charter.shown_sites.contains(*it)).cloned());
-        if self.last_score.is_none() {
-            self.take_nearest_scale(&sites);
-        }
-        if self.passes_over(&sites, figure) {
-            return None;
-        }
-        let has_jumped = self.follow(sites, figure, rule);
-        self.remember_scale();
-        let score = self.scale.score_of(figure);
-        if self.best.as_ref().is_none_or(|&(best, _)| rule.gain(score, best) > 0.0) {
-            self.best = Some((score, self.scale.clone()));
-        }
-        (self.last_score, self.absences) = (Some(score), Vec::new());
-        Some(Ranked { figure, score, has_jumped })
-    }
-
-    /// The study goes back, so its next figure does not follow its last.
-    pub fn go_back(&mut self) {
-        (self.last_score, self.best, self.absences) = (None, None, Vec::new());
-    }
-
-    /// Going back often undoes a change of the sites, so the last scale may not be the right one.
-    fn take_nearest_scale(&mut self, sites: &BTreeSet<Name>) {
-        let distance = |scale: &&Scale| scale.sites.symmetric_difference(sites).count();
-        if let Some(nearest) = self.known_scales.iter().rev().min_by_key(distance) {
-            self.scale = nearest.clone();
-        }
-    }
-
-    fn remember_scale(&mut self) {
-        self.known_scales.retain(|known| known.sites != self.scale.sites);
-        if self.known_scales.len() == Self::MOST_KNOWN_SCALES {
-            self.known_scales.remove(0);
-        }
-        self.known_scales.push(self.scale.clone());
-    }
-
-    fn passes_over(&mut self, sites: &BTreeSet<Name>, figure: f64) -> bool {
-        let absent = &self.scale.sites - sites;
-        let has_left = |site| {
-            self.absences.iter().rev().take_while(|(absent, _)| absent.contains(site)).count()
-                >= Self::LONGEST_ABSENCE
+        let value = rule.figure(metrics)?;
+        let mut new = Figure {
+            version,
+            value,
+            sites: Sites::of(sites, charter, rule),
+            records: metrics.records_of(&rule.metric).unwrap_or(0),
+            scale: Scale::default(),
+            score: Some(value),
+            is_measured: false,
+            was_the_best: true,
         };
-        let most = if self.is_sampled { Self::LONGEST_ABSENCE } else { Self::MOST_PASSED_OVER };
-        let is_a_part = !absent.is_empty() && sites.is_subset(&self.scale.sites);
-        let passes = is_a_part && self.absences.len() < most && !absent.iter().any(has_left);
-        if passes {
-            self.absences.push((absent, figure));
-        }
-        passes
+        self.place(&mut new, rule);
+        let uses_patience = new.is_measured
+            || self
+                .ancestors()
+                .take_while(|it| !it.is_measured)
+                .nth(Self::MOST_WITHOUT_PATIENCE - 1)
+                .is_some();
+        let ranked = new.score.map(|score| Ranked { figure: value, score, uses_patience });
+        self.figures.push(new);
+        ranked
     }
 
-    /// Sets the scale for a figure of these sites. Returns whether that has taken its jump out.
-    fn follow(&mut self, sites: BTreeSet<Name>, figure: f64, rule: &BestRule) -> bool {
-        if sites == self.scale.sites {
-            self.is_sampled = false;
-            return false;
-        }
-        // A jump may have swallowed a true gain, which an older scale must not give to this version.
-        let gains_nothing = |scale: &&Scale| {
-            self.last_score.is_none_or(|last| rule.gain(scale.score_of(figure), last) <= 0.0)
+    /// The new `version` is a copy of `from_version`. From now on, only the figures of that one and its ancestors count.
+    pub fn go_back(&mut self, version: u64, from_version: u64) {
+        self.returns.push((version, from_version));
+    }
+
+    /// The best of the newest version's ancestors that are wanted. Of two equal ones it is the earlier.
+    pub fn best(&self, rule: &BestRule, is_wanted: impl Fn(u64) -> bool) -> Option<(u64, Ranked)> {
+        let wanted = self.ancestors().filter(|it| is_wanted(it.version));
+        wanted
+            .filter_map(|it| Some((it.version, Ranked { score: it.score?, ..Ranked::as_shown(it.value) })))
+            .reduce(
+                |later, earlier| {
+                    if rule.gain(later.1.score, earlier.1.score) > 0.0 { later } else { earlier }
+                },
+            )
+    }
+
+    /// Gives a figure its scale and score, unless it is the first.
+    fn place(&self, new: &mut Figure, rule: &BestRule) {
+        let Some((age, best)) = self.ancestors().enumerate().find(|(_, it)| it.was_the_best) else { return };
+        let (value, sites) = (new.value, new.sites);
+        let same = self.ancestors().take(age + 1).find(|it| it.sites == sites);
+        let (scale, ranked_by) = if let Some(same) = same {
+            (same.scale, Some(same.scale))
+        } else {
+            // No version may win if its own sites have scored an earlier one better.
+            let floors = self.ancestors().filter(|it| it.sites == sites);
+            let floors = Vec::from_iter(floors.map(|it| Scale { figure: it.value, score: best.own_score() }));
+            let worse = |one: Scale, other: &Scale| {
+                if rule.gain(one.score_of(value), other.score_of(value)) < 0.0 { one } else { *other }
+            };
+            let baseline = floors.iter().fold(self.baseline(new, age, rule.mode), worse);
+            let has_returned = !floors.is_empty() && sites.count > best.sites.count;
+            let ranked_by = if !self.ancestors().take(Self::MOST_BASELINES).any(|it| it.is_measured) {
+                Some(best.scale)
+            } else {
+                // The model was still improving when the missing sites came back, so it wins the tie.
+                (has_returned && baseline.score_of(value) == best.own_score())
+                    .then(|| baseline.just_better(rule.mode))
+            };
+            (baseline, ranked_by.map(|scale| floors.iter().fold(scale, worse)))
         };
-        let mut scales =
-            self.best.iter().map(|(_, scale)| scale).chain(self.known_scales.iter().filter(gains_nothing));
-        if let Some(scale) = scales.find(|scale| scale.sites == sites) {
-            self.scale = scale.clone();
-            return false;
+        let winning = ranked_by.filter(|it| rule.gain(it.score_of(value), best.own_score()) > 0.0);
+        (new.scale, new.score) = (winning.unwrap_or(scale), ranked_by.map(|it| it.score_of(value)));
+        (new.is_measured, new.was_the_best) = (same.is_some(), winning.is_some());
+    }
+
+    /// Links a figure to the last one that was measured since the best, which is `age` figures old. That one may have been
+    /// a spike, so a figure just before it serves instead if it is twice as near.
+    fn baseline(&self, new: &Figure, age: usize, mode: Mode) -> Scale {
+        let measured = || self.ancestors().take(age + 1).filter(|it| it.is_measured || it.was_the_best);
+        let newest = measured().next().expect("the best is among them");
+        let distance = |it: &Figure| (it.value - new.value).abs();
+        let recent = measured().take_while(|it| newest.version - it.version <= Self::LONGEST_SPIKE);
+        let last = recent
+            .fold(newest, |nearest, it| if 2.0 * distance(it) < distance(nearest) { it } else { nearest });
+        if new.may_be_as_good_as(last, mode) {
+            Scale { figure: new.value, score: last.own_score() }
+        } else {
+            last.scale
         }
-        let (have_joined, have_left) =
-            (sites.is_superset(&self.scale.sites), sites.is_subset(&self.scale.sites));
-        self.is_sampled |= !have_joined && !have_left;
-        // The jump was at the first figure of these sites, even if that one was passed over.
-        let absent = &self.scale.sites - &sites;
-        let first = self.absences.iter().find(|(lacked, _)| have_left && *lacked == absent);
-        let figure = first.map_or(figure, |&(_, first)| first);
-        self.scale.sites = sites;
-        let Some(last) = self.last_score.filter(|_| !self.is_sampled) else { return false };
-        // A spoiled model can be the reason why a site fails, so a figure that gets worse as sites leave is believed.
-        if have_left && rule.gain(self.scale.score_of(figure), last) <= 0.0 {
-            return false;
-        }
-        // If the last version was the best, the model was still improving, so this one wins the tie.
-        let score = match rule.mode {
-            Mode::Min => last.next_down(),
-            Mode::Max => last.next_up(),
+    }
+
+    /// The figures of the newest version and of those from which it descends, the newest first.
+    fn ancestors(&self) -> impl Iterator<Item = &Figure> {
+        let (mut returns, mut newest) = (self.returns.iter().rev().peekable(), u64::MAX);
+        self.figures.iter().rev().filter(move |figure| {
+            while let Some(&(copy, original)) = returns.next_if(|&&(copy, _)| copy > figure.version) {
+                if copy <= newest {
+                    newest = original;
+                }
+            }
+            figure.version <= newest
+        })
+    }
+}
+
+impl Figure {
+    fn own_score(&self) -> f64 {
+        self.scale.score_of(self.value)
+    }
+
+    /// Whether the change of sites alone can explain what this figure has lost since the `last`.
+    ///
+    /// A spoiled model can be the very reason why a site fails. Even if the model was perfect at the sites that have left, the
+    /// others' errors add up to no more than all sites' did before. A site that joins can bring any figure.
+    fn may_be_as_good_as(&self, last: &Self, mode: Mode) -> bool {
+        let error = |it: &Self| match mode {
+            Mode::Min => it.value,
+            Mode::Max => 1.0 - it.value,
         };
-        (self.scale.figure, self.scale.score) = (figure, score);
-        true
+        let has_no_more_errors = error(self) * self.records as f64 <= error(last) * last.records as f64;
+        self.sites.count > last.sites.count
+            || error(self) <= error(last)
+            || ((1..last.records).contains(&self.records) && has_no_more_errors)
+    }
+}
+
+impl Sites {
+    /// A site whose own figures are shown is in no pooled one, and no other site is in its own.
+    fn of(counted: &[Name], charter: &Charter, rule: &BestRule) -> Self {
+        let is_pooled = |site: &&Name| rule.site.is_none() && !charter.shown_sites.contains(*site);
+        let pooled = BTreeSet::from_iter(counted.iter().filter(is_pooled));
+        Self { count: pooled.len() as u32, digest: Digest::of_value("wardround sites of a figure", &pooled) }
     }
 }
 
 impl Scale {
-    fn score_of(&self, figure: f64) -> f64 {
+    fn just_better(self, mode: Mode) -> Self {
+        let score = match mode {
+            Mode::Min => self.score.next_down(),
+            Mode::Max => self.score.next_up(),
+        };
+        Self { score, ..self }
+    }
+
+    fn score_of(self, figure: f64) -> f64 {
         self.score + (figure - self.figure)
     }
 }

@@ -15,6 +15,7 @@ use wardround_protocol::{
 
 use super::flaw::{Flaw, ensure};
 use super::inquests::Inquests;
+use super::old_ranking::OldRanking;
 use super::retries::Retries;
 use super::roster::Roster;
 use super::round::Round;
@@ -61,6 +62,7 @@ pub(super) struct Study {
     at_target: BTreeSet<u64>,
     patience: Patience,
     panel: Panel,
+    old_ranking: OldRanking,
     /// In format 8: the open round has an amendment that came after the patience had run out.
     is_amended_late: bool,
     /// The quorum of the latest settings, with which a finished study would go on.
@@ -85,6 +87,7 @@ impl Study {
         if self.is_amended_late {
             self.patience = Patience::default();
         }
+        self.panel = std::mem::take(&mut self.old_ranking).into_panel(&self.charter, &self.retries);
         self.retries.begin_format_9();
     }
 
@@ -105,6 +108,7 @@ impl Study {
             at_target: BTreeSet::new(),
             patience: Patience::default(),
             panel: Panel::default(),
+            old_ranking: OldRanking::default(),
             is_amended_late: false,
             last_quorum: settings.quorum,
             inquests: Inquests::default(),
@@ -192,7 +196,8 @@ impl Study {
                 self.is_retention_suspended = false;
             }
             Event::Deleted { from, before } => {
-                ensure(self.may_delete(from, before, format), Flaw::UnsignedDeletion)?
+                ensure(self.may_delete(from, before, format), Flaw::UnsignedDeletion)?;
+                self.old_ranking.note_deleted(from..before);
             }
             Event::CapLowered { round, weight_cap, weights, dealings } => {
                 if self.round(round)?.is_forming() && !format.is_8() {
@@ -309,11 +314,11 @@ impl Study {
 
     /// The figure by which the round that has counted these sites is compared with others, if it has one.
     fn figure(&mut self, metrics: Option<Metrics>, sites: &[Name], format: Format) -> Option<Ranked> {
-        let (rule, metrics) = self.charter.best.as_ref().zip(metrics)?;
+        let (version, _) = self.newest();
         if format.is_8() {
-            rule.figure(&metrics).map(Ranked::as_shown)
+            self.old_ranking.rank(self.charter.best.as_ref()?, version, metrics)
         } else {
-            self.panel.rank(&self.charter, &metrics, sites)
+            self.panel.rank(&self.charter, version, &metrics?, sites)
         }
     }
 
@@ -400,7 +405,8 @@ impl Study {
         ensure(self.models.get(&from_version) == Some(&hash), Flaw::NeverSaved(hash))?;
         self.models.insert(version, hash);
         self.retries.restore(version, from_version);
-        self.panel.go_back();
+        self.panel.go_back(version, from_version);
+        self.old_ranking.go_back_to(from_version);
         self.patience = Patience::default();
         Ok(())
     }
@@ -546,6 +552,7 @@ impl TryFrom<old::Study> for Study {
             at_target: BTreeSet::new(),
             patience: Patience::default(),
             panel: Panel::default(),
+            old_ranking: OldRanking::default(),
             is_amended_late: false,
             // The old releases had no patience, and a study goes on without an amendment only after that has run out.
             last_quorum: 0,

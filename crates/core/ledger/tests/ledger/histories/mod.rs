@@ -9,6 +9,7 @@
 
 mod operator;
 mod promises;
+mod ranking;
 mod solver;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -7,10 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use wardround_fixtures::CurrentStudy;
 use wardround_identity::{Digest, Name, Time};
 use wardround_ledger::{Command, Decision, Entry, Ledger, Study};
-use wardround_model::Metrics;
 use wardround_plan::{ClipNorm, Clipping};
 use wardround_protocol::numbering::step_of;
-use wardround_protocol::{AllianceEvent, BACKUP_LEASE, Event, Line, Mode, Operation, Retention};
+use wardround_protocol::{AllianceEvent, BACKUP_LEASE, Event, Line, Operation, Retention};
+
+use super::ranking::Ranking;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
@@ -109,28 +110,6 @@ struct Keeping {
     files: BTreeSet<Digest>,
 }
 
-/// A figure with its score, and the last figure of a jump with that one's score.
-#[derive(Clone, Default)]
-struct Compared {
-    sites: BTreeSet<Name>,
-    score: f64,
-    link: (f64, f64),
-}
-
-/// Its figures are turned so that the least is the best.
-#[derive(Clone, Default)]
-struct Ranking {
-    figures: Vec<(u64, f64)>,
-    /// Every figure that was compared, and how many of them came before the study last went back.
-    compared: Vec<Compared>,
-    before_return: usize,
-    /// The sites and figures of those that were passed over since the last.
-    passed_over: Vec<(BTreeSet<Name>, f64)>,
-    is_sampled: bool,
-    to_beat: Option<f64>,
-    misses: u32,
-}
-
 impl Promises {
     /// For a study that has just started.
     pub fn of(study: &Study) -> Self {
@@ -185,6 +164,10 @@ impl Promises {
         self.require(Promise::Best, best == expected || study.versions().is_erased(), || {
             format!("the best is {best:?}, not {expected:?}")
         });
+        let better = best.and_then(|best| self.ranking.better_on_the_same_sites(best));
+        self.require(Promise::Best, better.is_none(), || {
+            format!("the same sites prefer {better:?} to {best:?}")
+        });
         let listed =
             study.versions().iter().map(|it| (it.number, it.hash, study.versions().is_deleted(it.number)));
         let agree = listed.eq(self.versions.iter().map(|(&number, it)| (number, it.hash, it.is_deleted)));
@@ -224,21 +207,14 @@ impl Promises {
                 self.versions.insert(*version, Version { hash: *hash, era: era + 1, ..Version::default() });
                 let are_the_same = self.note_sites(era, sites.iter().cloned().collect());
                 self.require(Promise::SameSites, are_the_same || !study.charter.body.keeps_its_sites(), seen);
-                if let Some(figure) = self.ranking.rank(newest, metrics, sites, study) {
-                    self.ranking.try_patience(figure);
-                }
+                self.ranking.note_training_round(newest, metrics, sites, study);
             }
             Event::Scored { version, sites, metrics, .. } => {
-                _ = self.ranking.rank(*version, metrics, sites, study)
+                self.ranking.note_scoring_round(*version, metrics, sites, study)
             }
             Event::Restored { version, from_version, .. } => {
                 self.copy(*from_version, *version);
-                self.ranking.before_return = self.ranking.compared.len();
-                self.ranking.passed_over.clear();
-                self.ranking
-                    .figures
-                    .retain(|(version, _)| version <= from_version && !self.versions[version].is_deleted);
-                (self.ranking.to_beat, self.ranking.misses) = (None, 0);
+                self.ranking.go_back(newest, *from_version, |version| self.versions[&version].is_deleted);
                 self.course.is_finished &= !has_run_out;
             }
             Event::VersionsLost { after, version } => {
@@ -258,7 +234,7 @@ impl Promises {
             Event::Stopped { .. } => self.course.is_stopped = true,
             Event::Amended { settings, .. } => {
                 if std::mem::take(&mut self.course.is_finished) || has_run_out {
-                    (self.ranking.to_beat, self.ranking.misses) = (None, 0);
+                    self.ranking.renew_patience();
                 }
                 self.course.rounds = settings.rounds;
                 self.keeping.end_the_rule_of_a_finished_study();
@@ -295,7 +271,7 @@ impl Promises {
     }
 
     fn best(&self) -> Option<u64> {
-        self.ranking.figures.iter().min_by(|a, b| a.1.total_cmp(&b.1)).map(|&(version, _)| version)
+        self.ranking.best()
     }
 
     /// The promise that deleting this version would break.
@@ -307,6 +283,10 @@ impl Promises {
         let reasons = [
             (Promise::KeepsWhatTheRuleKeeps, is_in_the_rule),
             (Promise::KeepsTheBest, rule.last > 0 && self.best() == Some(version)),
+            (
+                Promise::KeepsTheBest,
+                rule.last > 0 && !self.course.is_finished && self.ranking.given_up.contains(&version),
+            ),
             (Promise::KeepsTheTarget, rule.last > 0 && self.versions[&version].has_met_a_target),
             (
                 Promise::KeepsWhatABackupLists,
@@ -358,66 +338,6 @@ impl Keeping {
     fn end_the_rule_of_a_finished_study(&mut self) {
         if self.rule.take_if(|rule| rule.finished_at.is_some()).is_some() {
             self.judged_before = None;
-        }
-    }
-}
-
-impl Ranking {
-    /// Returns the score and whether it has jumped, unless the figure is passed over.
-    fn rank(
-        &mut self,
-        version: u64,
-        metrics: &Option<Metrics>,
-        sites: &[Name],
-        study: &Study,
-    ) -> Option<(f64, bool)> {
-        let (rule, loss) = study.charter.body.best.as_ref().zip(metrics.as_ref()?.loss)?;
-        let figure = if rule.mode == Mode::Min { loss } else { -loss };
-        let sites = BTreeSet::from_iter(sites.iter().cloned());
-        let mut seen = BTreeSet::new();
-        let recent = Vec::from_iter(self.compared.iter().rev().filter(|it| seen.insert(&it.sites)).take(8));
-        let has_gone_back = self.before_return == self.compared.len();
-        let distance = |it: &&Compared| if has_gone_back { (&it.sites ^ &sites).len() } else { 0 };
-        let last = recent.iter().copied().min_by_key(distance).cloned().unwrap_or_default();
-        let (lost, gained) = (&last.sites - &sites, &sites - &last.sites);
-        let last_three = self.passed_over.last_chunk::<3>();
-        let is_gone = |site| last_three.is_some_and(|three| three.iter().all(|it| !it.0.contains(site)));
-        let may_wait = self.passed_over.len() < if self.is_sampled { 3 } else { 12 };
-        if gained.is_empty() && !lost.is_empty() && may_wait && !lost.iter().any(is_gone) {
-            self.passed_over.push((sites, figure));
-            return None;
-        }
-        let first = self.passed_over.drain(..).find(|it| it.0 == sites).map_or(figure, |it| it.1);
-        let best = self.compared[self.before_return..].iter().min_by(|a, b| a.score.total_cmp(&b.score));
-        let score_by =
-            |figure: f64, (linked_figure, linked_score): (f64, f64)| linked_score + (figure - linked_figure);
-        let (mut link, mut has_jumped) = (last.link, false);
-        if sites == last.sites {
-            self.is_sampled = false;
-        } else if let Some(same) = best
-            .into_iter()
-            .chain(recent.into_iter().filter(|it| score_by(figure, it.link) >= last.score))
-            .find(|it| it.sites == sites)
-        {
-            link = same.link;
-        } else {
-            self.is_sampled |= !lost.is_empty() && !gained.is_empty();
-            has_jumped =
-                best.is_some() && !self.is_sampled && (lost.is_empty() || score_by(first, link) < last.score);
-            if has_jumped {
-                link = (first, last.score.next_down());
-            }
-        }
-        let score = score_by(figure, link);
-        self.compared.push(Compared { sites, score, link });
-        self.figures.push((version, score));
-        Some((score, has_jumped))
-    }
-
-    fn try_patience(&mut self, (score, has_jumped): (f64, bool)) {
-        self.misses += u32::from(!has_jumped);
-        if self.to_beat.is_none_or(|to_beat| score < to_beat) {
-            (self.to_beat, self.misses) = (Some(score), 0);
         }
     }
 }
