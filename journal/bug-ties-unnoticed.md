@@ -15,7 +15,10 @@ We had rejected a refusal of equal tensors, because PyTorch's `TransformerEncode
 - Trainers refused such ties, as they do without noise. A site may not withdraw from a study with noise, so it [saved only noise](bug-refused-tie-sends-noise.md), which was worse.
 - We had the package give all names that share their memory the smallest of their steps. On real nodes that kept the noise out of the clip. But an independent test (QG1) assigned one tensor to another on purpose, as for a target network, and 99% of the assignment was silently lost. Both scripts hand in the same arrays, and a restarted trainer cannot see whether they began equal. So we undid it.
 
-**What is left.** Tensors that start as a constant, such as two biases of zero, look the same whether they are tied or not. Nearly every model has some, so a question about them would be asked always, and answered unread. A slice or a transpose is also missed if its first row or column has under eight values, or hardly varies.
+- We tried the question on constant tensors too, with 14 new networks from PyTorch and Transformers, each copied so that it had no note. It found no further network with a tie: the three that tie a constant (BERT, RoBERTa and ALBERT) also tie an embedding, and are asked already. But it refused six of the nine networks without ties, which were all that have a layer of normalization.
+
+**Why the rest cannot be fixed.** Two tensors of zeros are the same bytes whether they are tied or not, so signing cannot tell. Nor can a site, since a tie and a target network hand in the same arrays, and the right update leaves the difference out for one and keeps it for the other. Any rule is thus wrong for one of them, or refuses both.
+A slice or a transpose is also missed if its first row or column has under eight values, or hardly varies.
 Have `wardround.save_model` write the first model from the tied network's own `state_dict`, which notes its plain ties.
 
 **The tests.** The expected failure is in [`test_open_steps.py`](../python/tests/test_open_steps.py). The fix has `equal_tensors_need_an_answer_on_their_tie_if_the_study_would_drive_them_apart` and the next test in [`first_model.rs`](../crates/core/protocol/tests/first_model.rs), and the tests with noise in [`test_ties.py`](../python/tests/test_ties.py).

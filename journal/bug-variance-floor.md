@@ -4,7 +4,15 @@
 
 **How it shows.** A hostile site, or the noise of differential privacy, takes the mean of a running variance below zero. The version then has zero there, which is not the mean. Its audit line counts such elements as `zeroed_variances`.
 
-**Why it is not fixed.** There are only three choices. Saving the mean gives a model that predicts only NaN. Aborting the round lets one unnamed site stop the study, and stops every study with noise and a small variance. Saving anything else is not the mean.
-A proof by each site that its new variances are not negative would settle the hostile case. The proofs bound only norms, so that needs a range proof for each element, and noise would still need the floor.
+**Why it cannot be fixed.** A round either saves the mean, saves something else, or saves nothing. The first gives a model that predicts only NaN, the second is this bug, and the third stops the study.
+The mean itself cannot be kept above zero under differential privacy: the Gaussian noise that its epsilon counts on can take any value there. Without noise, a range proof for each element would stop a hostile site, but that is only one kind of [poison within the bound](bug-ordinary-poison.md).
+
+**What we tried.** [`bench/failed_cures.py`](../bench/failed_cures.py) adds noise of 0.001 to 64 variances from 0.0001 to 1. Aborting would have lost 99.8% of the rounds. The table has each other choice's distance from the true variances, in units of the noise.
+
+| The negative mean | Zero (chosen) | The mean's size | The old value |
+|---|---|---|---|
+| 1.00 | 0.94 | 0.95 | 301 |
+
+Zero is always nearer to the honest sites' mean than the negative number is, since their mean is at least zero. So the floor never adds to a version's error.
 
 **The test** is the second in [the model's `open_bugs.rs`](../crates/core/model/tests/open_bugs.rs).

@@ -9,6 +9,7 @@ import pytest
 
 import wardround
 from alliance import SMALLEST_STUDY
+from known_issue import known_issue, promise
 from scripted import SMALL_STEPS, Scripted
 
 # In the first round the risks lie close together, and the true AUROC is 1. In the second, site 0 is very
@@ -131,6 +132,15 @@ def test_a_loss_reaches_its_target_only_beyond_what_the_blur_of_its_records_may_
     error = status["metrics"]["provenance"]["errors"].get("loss", 1e-12)
     assert abs(status["metrics"]["loss"] - 0.5012345) <= error
     assert status["target_reached_by"] == (0 if exact else None)
+
+
+@known_issue("blurred-loss")
+def test_a_blurred_loss_is_within_its_stated_error_if_the_sites_losses_cancel(scripted):
+    scripted.open(f"{SMALL_STEPS}\ntask.evaluate(loss=(site - 1) * 2**0.5, records=10**6)")
+    scripted.play(1)
+    metrics = scripted.status()["metrics"]
+    loss, error = metrics["loss"], metrics["provenance"]["errors"]["loss"]
+    promise(abs(loss) <= error, f"a loss of 0 is shown as {loss}, with an error of {error}")
 
 
 # The true loss is 0.7.
