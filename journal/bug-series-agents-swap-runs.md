@@ -1,6 +1,6 @@
-# After its state folders are moved, a hospital's idle agent can take another agent's run
+# After its state folders are moved, a hospital's idle agent took another agent's run
 
-**This bug is open** for the case under "What is left".
+**This bug is fixed.**
 
 **Who found it.** An independent test of the operator's tools (SB2).
 
@@ -13,8 +13,11 @@
 An independent test of that fix found two gaps. An agent took an earlier run that nobody had joined yet, so its own run was left without an agent (QF2). And after both folders had been moved, the kit's list led nowhere, so the agents swapped runs as before (QF3).
 So while a run that an agent has begun is unfinished, that agent now takes no run for which the kit has ever listed another folder.
 
-**What is left.** An agent that has begun no unfinished run still takes one whose folder was moved, if it starts before that folder's agent. To the kit, a moved folder looks like a lost one, whose run must go on. So after a move, start the agents in their first order.
+That left an agent which had begun no unfinished run. It still took a run whose folder had been moved, because a moved folder looks like a lost one, and the run of a lost one went on by itself.
 
-**The tests.** `test_the_second_of_two_agents_for_a_series_returns_to_its_own_run` shows the second fix, and the test after it is expected to fail. The first fix has `test_so_it_does_if_it_comes_up_first_after_a_reboot` in [`test_deployment.py`](../python/tests/test_deployment.py).
+The agent no longer guesses. The kit's record of used models shows whether the hospital has trained for a run, and its list shows which folder took the run last. Such a run stays with that path. An agent with another path takes it only if it has the run's state, or if the hospital has given that up with a file `accept-loss-RUN`.
+An agent also notes in its own folder each run that it has found taken. That note moves with the folder, and is all that a hospital with a read-only kit has. There, a wholly new agent still takes the first run that has no running agent, since nothing tells it from one whose folder was lost.
 
-**The cost.** A hospital that retires one of two agents must move its run's folder to the other, or delete it.
+**The tests** are in [`test_deployment.py`](../python/tests/test_deployment.py). The first fix has `test_so_it_does_if_it_comes_up_first_after_a_reboot`, and the later ones `test_the_second_of_two_agents_for_a_series_returns_to_its_own_run`. The test after that one loses a folder.
+
+**The cost.** A hospital that retires one of two agents must move its run's folder to the other. One that has lost a folder and chooses a new path for it must create one file, which the agent's log names. With the old path it goes on by itself, as before.

@@ -5,6 +5,7 @@ import fcntl
 import json
 import os
 import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -17,7 +18,6 @@ import wardround
 from agent import ROOT
 from alliance import SITES, SMALLEST_STUDY, command, free_port
 from cluster import TIMEOUT_S, wait_for
-from known_issue import known_issue, promise
 from middleboxes import tool
 from mishaps import TRAINER, Mishaps
 
@@ -177,15 +177,33 @@ def run_of_the_second_agent_after_a_reboot(mishaps: Mishaps, idle_run: int | Non
     return 1 if "study=test-1" in mishaps.log("again") else 2
 
 
-@pytest.mark.parametrize(("idle_run", "are_moved"), [(1, False), (2, False), (None, True)])
+@pytest.mark.parametrize(("idle_run", "are_moved"), [(1, False), (2, False), (None, True), (2, True)])
 def test_the_second_of_two_agents_for_a_series_returns_to_its_own_run(mishaps, idle_run, are_moved):
     assert run_of_the_second_agent_after_a_reboot(mishaps, idle_run, are_moved) == 2
 
 
-@known_issue("series-agents-swap-runs")
-def test_so_it_does_if_it_has_joined_no_round_and_the_folders_were_moved(mishaps):
-    run = run_of_the_second_agent_after_a_reboot(mishaps, idle_run=2, are_moved=True)
-    promise(run == 2, "it has taken the run whose state is in the other agent's folder")
+def test_a_runs_lost_folder_is_replaced_in_its_place_and_elsewhere_on_the_hospitals_word(mishaps):
+    sign_series(mishaps, 2, rounds=10_000)
+    start_run(mishaps, 1)
+    mishaps.start_agents(*SITES, options="--study test")
+    wait_for(lambda: mishaps.operate("status --study test-1")["version"], "a version")
+    mishaps.operate("study pause --study test-1")
+    mishaps.end("a")
+
+    def start_on(state: str, name: str) -> str:
+        agent = f"site --kit a --state {state} --study test -- {sys.executable} train.py"
+        mishaps.start(name, command(agent), SITE="a")
+        wait_for(lambda: "the trainer is ready" in mishaps.log(name), "the agent")
+        mishaps.end(name)
+        return mishaps.log(name)
+
+    shutil.rmtree(mishaps.folder / "a.state")
+    assert "study=test-1" in start_on("a.state", "in-place")
+    shutil.rmtree(mishaps.folder / "a.state")
+    log = start_on("new.state", "elsewhere")
+    assert "study=test-1" not in log
+    mishaps.write(re.search(r"create the empty file (\S+),", log)[1])
+    assert "study=test-1" in start_on("new.state", "accepted")
 
 
 def test_the_agent_for_a_series_leaves_a_run_whose_start_a_restore_has_taken_back(mishaps):

@@ -16,7 +16,7 @@ mod workers;
 
 pub use agent::{
     ACCUSATION, Agent, RECEIPTS_FILE, SpendingHold, Stopped, Storage, accept_restore, charter_served_by,
-    check_state_owner, erase_round_secrets, has_worked_for, is_state_folder, memory_on,
+    check_state_owner, erase_round_secrets, has_trained_for, has_worked_for, is_state_folder, memory_on,
     receipts_before_restores, stored_memory,
 };
 pub use wardround_client::failover::{Link, ModelPieces, UploadPieces};

@@ -8,13 +8,15 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Approval, Name, open_in_kit};
-use wardround_site::{has_worked_for, is_state_folder};
+use wardround_site::{has_trained_for, has_worked_for, is_state_folder};
+
+use crate::assignment::folder_of_run;
 
 #[derive(PartialEq, Serialize, Deserialize)]
 pub struct StateFolder {
@@ -72,11 +74,12 @@ pub fn all_on_disk(kit: &Path) -> io::Result<BTreeSet<PathBuf>> {
     Ok(listed)
 }
 
-/// Lists a folder, unless it is listed. One that is new under an old name gets a second line.
+/// Lists a folder, unless it is the last that is listed for its study. One that is new under an old name gets a second line.
 /// Several agents may start at once, so the line is appended in one write.
 pub fn add(kit: &Path, new: &StateFolder) -> io::Result<()> {
+    let is_listed = last_listed(kit, &new.study)?.as_ref() == Some(new);
     // Without a time of birth, a new folder may have the inode of one that was deleted.
-    if (new.born.is_some() || is_state_folder(&new.folder)) && in_kit(kit)?.contains(new) {
+    if (new.born.is_some() || is_state_folder(&new.folder)) && is_listed {
         return Ok(());
     }
     let mut file = open_in_kit(&kit.join(FILE), File::options().append(true))?;
@@ -86,6 +89,11 @@ pub fn add(kit: &Path, new: &StateFolder) -> io::Result<()> {
     file.write_all(line.as_bytes())?;
     file.sync_all()?;
     File::open(kit)?.sync_all()
+}
+
+/// The folder in which an agent has last taken up this study.
+fn last_listed(kit: &Path, study: &Name) -> io::Result<Option<StateFolder>> {
+    Ok(in_kit(kit)?.into_iter().rfind(|it| it.study == *study))
 }
 
 impl Seen {
@@ -126,18 +134,59 @@ pub enum HasAnAgent {
         "another agent of this kit keeps the state of {0} in {1}; start that agent, or make that folder the subfolder {0} of this one's --state"
     )]
     HasItsState(Name, PathBuf),
+    #[error(
+        "this hospital has worked for {run} in a folder that was moved or lost; start that folder's agent, or make that folder \
+         the subfolder {run} of this one's --state. If it is lost, create the empty file {}, and restart this agent, \
+         which then goes on without the run's local tensors and receipts",
+        .accept_loss.display()
+    )]
+    StateNotFound { run: Name, accept_loss: PathBuf },
 }
 
-/// Fails if this run of a series was begun in another folder than `own`, which then has its local tensors and receipts.
-pub fn leave_run_to_its_folder(approval: &Approval, own: &Path) -> anyhow::Result<()> {
-    let has_the_run =
-        |it: &StateFolder| it.study == approval.study && has_worked_for(&it.folder, approval.charter);
-    match in_kit(approval.kit())?.into_iter().find(has_the_run) {
-        Some(other) if !has_worked_for(own, approval.charter) => {
-            Err(HasAnAgent::HasItsState(other.study, other.folder).into())
-        }
-        _ => Ok(()),
+/// Fails if this run of a series was begun outside `state`, the folder of an agent for the series. Another folder then has
+/// the run's local tensors and receipts. One that was moved looks like one that was lost, so only the hospital can give it up.
+pub fn leave_run_to_its_folder(approval: &Approval, state: &Path) -> anyhow::Result<()> {
+    let (kit, run, own) = (approval.kit(), &approval.study, folder_of_run(state, &approval.study));
+    if has_worked_for(&own, approval.charter) {
+        return Ok(());
     }
+    let has_the_run = |it: &StateFolder| it.study == *run && has_worked_for(&it.folder, approval.charter);
+    if let Some(other) = in_kit(kit)?.into_iter().find(has_the_run) {
+        return Err(HasAnAgent::HasItsState(other.study, other.folder).into());
+    }
+    let has_met_its_agent = note_of_other_agent(approval, state).exists();
+    let is_elsewhere = match last_listed(kit, run)? {
+        Some(last) => {
+            (has_met_its_agent || last.folder != resolved(&own)) && has_trained_for(kit, approval.charter)?
+        }
+        // A read-only kit records nothing.
+        None => has_met_its_agent,
+    };
+    let accept_loss = state.join(format!("accept-loss-{run}"));
+    if is_elsewhere && !accept_loss.exists() {
+        return Err(HasAnAgent::StateNotFound { run: run.clone(), accept_loss }.into());
+    }
+    Ok(())
+}
+
+/// Notes in the folder of an agent for a series that this run is another agent's. The note moves with the folder.
+pub fn note_other_agent(approval: &Approval, state: &Path) -> io::Result<()> {
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(state)?;
+    match File::create_new(note_of_other_agent(approval, state)) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+        created => created.and_then(|_| File::open(state)?.sync_all()),
+    }
+}
+
+fn note_of_other_agent(approval: &Approval, state: &Path) -> PathBuf {
+    state.join(format!("elsewhere-{}-{:.16}", approval.study, approval.charter.to_string()))
+}
+
+/// The path as the kit would list it, even if its last parts do not exist yet.
+fn resolved(path: &Path) -> PathBuf {
+    let path = std::path::absolute(path).unwrap_or_else(|_| path.into());
+    let from = |known: &Path| Some(known.canonicalize().ok()?.join(path.strip_prefix(known).ok()?));
+    path.ancestors().find_map(from).unwrap_or_else(|| path.clone())
 }
 
 /// Keeps every other agent of the kit from working for this charter, until the result is dropped.

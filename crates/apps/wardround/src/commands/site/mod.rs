@@ -78,7 +78,7 @@ pub async fn run(Args { kit: kit_dir, state, study, longest_poll, monitor, train
         let approval = approvals.choose(Some(study))?;
         check_state_owner(folder, &kit, approval.charter)?;
         if series.is_some() {
-            state_folders::leave_run_to_its_folder(&approval, folder)?;
+            state_folders::leave_run_to_its_folder(&approval, &state)?;
         }
         Disk::open(folder)?;
         // While it waits for its folder to be hidden, it must not keep out an agent that returns to its own.

@@ -55,6 +55,12 @@ pub async fn work_through(
         {
             return Err(error);
         }
+        if matches!(error.downcast_ref(), Some(HasAnAgent::Running(_) | HasAnAgent::HasItsState(..)))
+            && let Some(approval) = Approvals::in_kit(kit).get(&run)?
+            && let Err(error) = state_folders::note_other_agent(&approval, state)
+        {
+            warn!(%error, "cannot note that {run} is another agent's");
+        }
         runs.left.push(run);
         next = runs.next().await?;
         // The hospital may mean a run to have an agent of its own, but not this agent to have no run at all.
