@@ -95,6 +95,9 @@ def test_a_forced_start_is_undone_as_the_runbook_says_even_after_it_has_logged_s
 def make_unwritable(mishaps, nodes) -> None:
     for node in nodes:
         (mishaps.folder / f"node-{node}/milestone.json").mkdir()
+    if len(nodes) == len(NODES):
+        # Such kits found a cluster only on the operator's word, which the first start uses up.
+        mishaps.accept_loss(*nodes)
 
 
 def start_without_two_volumes(mishaps) -> None:
@@ -193,17 +196,30 @@ def test_machines_that_are_put_back_whole_begin_a_history_of_their_own(mishaps):
     assert mishaps.status()["term"] // 1_000_000 > given_up // 1_000_000
 
 
-@known_issue("milestones-miss-cases")
-def test_nodes_whose_kits_were_never_writable_found_no_second_cluster(mishaps):
-    make_unwritable(mishaps, NODES)
+def outcome_of_a_start_without_volumes(mishaps, are_kits_put_back: bool) -> dict:
+    for name in NAMES:
+        mishaps.copy(name, f"fresh-{name}")
     mishaps.start_nodes()
     mishaps.enrol_sites(SITES)
     mishaps.end(*NAMES)
     for node in NODES:
         lose_memory(mishaps.folder / f"data-{node}")
+        if are_kits_put_back:
+            mishaps.copy(f"fresh-node-{node}", f"node-{node}")
     mishaps.lose(*NODES)
     mishaps.start_nodes()
-    outcome = wait_for(lambda: who_waits(mishaps) or mishaps.ask_afresh(1, "status"), "an outcome")
+    return wait_for(lambda: who_waits(mishaps) or mishaps.ask_afresh(1, "status"), "an outcome")
+
+
+def test_nodes_whose_kits_were_never_writable_found_no_second_cluster(mishaps):
+    make_unwritable(mishaps, NODES)
+    assert "advice" in outcome_of_a_start_without_volumes(mishaps, are_kits_put_back=False)
+    wait_for(lambda: "nodes with read-only kits" in who_waits(mishaps)["advice"], "`status` to say why")
+
+
+@known_issue("milestones-miss-cases")
+def test_nodes_whose_kits_are_put_back_to_before_the_first_start_found_no_second_cluster(mishaps):
+    outcome = outcome_of_a_start_without_volumes(mishaps, are_kits_put_back=True)
     promise("advice" in outcome, "a second cluster serves, without the enrolled sites")
 
 

@@ -204,6 +204,14 @@ impl Kit {
         self.folder().map_or(Ok(()), |folder| folder.overwrite(MILESTONE, text))
     }
 
+    /// Whether a kit that has no milestone could store its first.
+    pub fn can_store_first_milestone(&self) -> bool {
+        const PROBE: &str = "milestone.probe";
+        self.folder().is_none_or(|folder| {
+            !folder.has(MILESTONE) && folder.write(PROBE, "\n").and_then(|()| folder.remove(PROBE)).is_ok()
+        })
+    }
+
     pub fn sync_milestone(&self) -> Result<(), KitError> {
         self.folder().map_or(Ok(()), |folder| folder.sync(MILESTONE))
     }

@@ -200,6 +200,10 @@ impl Milestones {
         if self.is_migrated && logs.last.term == 0 && logs.are_most_lost {
             now.unsure.push(self.this_node);
         }
+        // Kits that cannot record a founding would allow another whenever no volume is mounted.
+        if logs.is_new && records.values().all(|it| it.is_read_only) {
+            now.unsure = records.keys().copied().collect();
+        }
         let is_allowed = now == Objections::default();
         // This wait needs no operator, since it ends when that replica has copied the restored log.
         if logs.emptied.iter().any(|node| records.get(node).is_some_and(|it| it.follows_a_restore)) {
@@ -301,6 +305,12 @@ fn complain(missed: Option<&Milestone>, Objections { unsure, foreign, .. }: &Obj
             "the kits of the nodes {foreign:?} have served a cluster whose data is not in these folders, or their \
              milestone.json is damaged. Start each replica on its own data folder, with its volume mounted; see \
              \"The kits have served another cluster\" in docs/runbook.md"
+        );
+    } else if logs.is_new && !unsure.is_empty() {
+        error!(
+            "every data folder is empty, and no node's kit can be written, so none could show that a cluster was founded \
+             before. If one was, mount the volumes. For a first start, make the kits writable, or put an empty file \
+             `{ACCEPT_LOSS}` in each data folder, and restart the nodes"
         );
     } else if !unsure.is_empty() {
         error!(

@@ -71,7 +71,12 @@ impl MilestoneStore {
         let in_memory = witness.and_then(|it| Milestone::parse(&it.read(IN_MEMORY).ok()?));
         let store = Self { in_memory: witness.and_then(|it| it.open_or_create(IN_MEMORY).ok()) };
         let in_kit = match kit.milestone() {
-            Ok(None) => return (store, Record::default()),
+            Ok(None) => {
+                return (
+                    store,
+                    Record { is_read_only: !kit.can_store_first_milestone(), ..Record::default() },
+                );
+            }
             Ok(Some(text)) => Milestone::parse(text.as_bytes()),
             Err(_) => None,
         };

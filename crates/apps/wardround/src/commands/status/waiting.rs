@@ -167,7 +167,7 @@ fn advice_on_empty_folders(kits_unsure: &BTreeSet<u64>) -> String {
         "The cluster waits for an operator: most replicas have empty data folders, and the other disks may lack saved versions. \
          The kit of {nodes} cannot rule that out, as when it is read-only or a copy, or after a reboot or a migration.\n\
          Check that every replica's volume is mounted and that --data names its own folder, and restart it.\n\
-         If those disks are gone for good, put an empty file `accept-loss` in the data folder of {nodes}, and restart each. \
+         If those disks are gone for good, or this is the first start of nodes with read-only kits, put an empty file `accept-loss` in the data folder of {nodes}, and restart each. \
          See \"When most disks are lost\" in docs/runbook.md."
     )
 }
