@@ -11,13 +11,14 @@
 **The fix.** An agent for a series passes over a run in which another of the kit's state folders has taken part, unless its own has too. Its log names that folder.
 
 An independent test of that fix found two gaps. An agent took an earlier run that nobody had joined yet, so its own run was left without an agent (QF2). And after both folders had been moved, the kit's list led nowhere, so the agents swapped runs as before (QF3).
-So while a run that an agent has begun is unfinished, that agent now takes no run for which the kit has ever listed another folder.
+So while a run that an agent has begun is unfinished, that agent then took no run for which the kit had ever listed another folder.
+That was a guess, and a further independent test (SC3) showed its harm. A hospital with a read-only kit, or one that had once had a second agent, took the runs in another order than the others, and no run had a quorum.
 
-That left an agent which had begun no unfinished run. It still took a run whose folder had been moved, because a moved folder looks like a lost one, and the run of a lost one went on by itself.
+An agent that had begun no unfinished run also still took one whose folder had been moved, because a moved folder looks like a lost one, and the run of a lost one went on by itself.
 
 The agent no longer guesses. The kit's record of used models shows whether the hospital has trained for a run, and its list shows which folder took the run last. Such a run stays with that path. An agent with another path takes it only if it has the run's state, or if the hospital has given that up with a file `accept-loss-RUN`.
-An agent also notes in its own folder each run that it has found taken. That note moves with the folder, and is all that a hospital with a read-only kit has. There, a wholly new agent still takes the first run that has no running agent, since nothing tells it from one whose folder was lost.
+An agent also notes in its own folder each run that it has found taken. While a run that it has begun is under way, it passes over just those runs. The note moves with the folder, and is all that a hospital with a read-only kit has. There, a wholly new agent still takes the first run that has no running agent, since nothing tells it from one whose folder was lost.
 
-**The tests** are in [`test_deployment.py`](../python/tests/test_deployment.py). The first fix has `test_so_it_does_if_it_comes_up_first_after_a_reboot`, and the later ones `test_the_second_of_two_agents_for_a_series_returns_to_its_own_run`. The test after that one loses a folder.
+**The tests** are in [`test_deployment.py`](../python/tests/test_deployment.py). The first fix has `test_so_it_does_if_it_comes_up_first_after_a_reboot`, and the later ones `test_the_second_of_two_agents_for_a_series_returns_to_its_own_run`. The two tests after that one retire an agent and lose a folder.
 
 **The cost.** A hospital that retires one of two agents must move its run's folder to the other. One that has lost a folder and chooses a new path for it must create one file, which the agent's log names. With the old path it goes on by itself, as before.

@@ -182,6 +182,33 @@ def test_the_second_of_two_agents_for_a_series_returns_to_its_own_run(mishaps, i
     assert run_of_the_second_agent_after_a_reboot(mishaps, idle_run, are_moved) == 2
 
 
+def test_a_hospital_that_once_had_a_second_agent_takes_the_runs_in_the_order_of_the_others(mishaps):
+    sign_series(mishaps, 3, max_rounds=3)
+    mishaps.run("approve charter.json --kit c")
+    spare = f"site --kit c --state spare --study test-3 -- {sys.executable} train.py"
+    mishaps.start("spare", command(spare), SITE="c")
+    wait_for(lambda: "the trainer is ready" in mishaps.log("spare"), "the second agent")
+    mishaps.end("spare")
+    shutil.rmtree(mishaps.folder / "spare")
+    for run in 1, 2, 3:
+        start_run(mishaps, run)
+    mishaps.operate("study pause --study test-2 --at-version 1")
+    mishaps.start_agents(*SITES, options="--study test")
+    wait_for(lambda: mishaps.operate("status --study test-2")["version"], "a version of run 2")
+    path = mishaps.folder / "study.toml"
+    path.write_text(re.sub(r'(?m)^("?rounds"? = )2', r"\g<1>3", path.read_text()))
+    mishaps.operate("study amend study.toml --run 1")
+    mishaps.operate("study resume --study test-2")
+
+    def runs_taken() -> list[str]:
+        return re.findall(r"the trainer is ready.* study=test-(\d)", mishaps.log("c"))
+
+    wait_for(lambda: len(runs_taken()) >= 3, "the end of run 2")
+    assert runs_taken()[:3] == ["1", "2", "3"]
+    wait_for_end(mishaps, 3)
+    wait_for_end(mishaps, 1)
+
+
 def test_a_runs_lost_folder_is_replaced_in_its_place_and_elsewhere_on_the_hospitals_word(mishaps):
     sign_series(mishaps, 2, rounds=10_000)
     start_run(mishaps, 1)

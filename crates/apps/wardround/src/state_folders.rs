@@ -154,7 +154,7 @@ pub fn leave_run_to_its_folder(approval: &Approval, state: &Path) -> anyhow::Res
     if let Some(other) = in_kit(kit)?.into_iter().find(has_the_run) {
         return Err(HasAnAgent::HasItsState(other.study, other.folder).into());
     }
-    let has_met_its_agent = note_of_other_agent(approval, state).exists();
+    let has_met_its_agent = has_met_other_agent(approval, state);
     let is_elsewhere = match last_listed(kit, run)? {
         Some(last) => {
             (has_met_its_agent || last.folder != resolved(&own)) && has_trained_for(kit, approval.charter)?
@@ -162,7 +162,7 @@ pub fn leave_run_to_its_folder(approval: &Approval, state: &Path) -> anyhow::Res
         // A read-only kit records nothing.
         None => has_met_its_agent,
     };
-    let accept_loss = state.join(format!("accept-loss-{run}"));
+    let accept_loss = acceptance_of_loss(run, state);
     if is_elsewhere && !accept_loss.exists() {
         return Err(HasAnAgent::StateNotFound { run: run.clone(), accept_loss }.into());
     }
@@ -176,6 +176,15 @@ pub fn note_other_agent(approval: &Approval, state: &Path) -> io::Result<()> {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
         created => created.and_then(|_| File::open(state)?.sync_all()),
     }
+}
+
+/// Whether [that was noted](note_other_agent), and the hospital has not given the other agent's folder up.
+pub fn has_met_other_agent(approval: &Approval, state: &Path) -> bool {
+    note_of_other_agent(approval, state).exists() && !acceptance_of_loss(&approval.study, state).exists()
+}
+
+fn acceptance_of_loss(run: &Name, state: &Path) -> PathBuf {
+    state.join(format!("accept-loss-{run}"))
 }
 
 fn note_of_other_agent(approval: &Approval, state: &Path) -> PathBuf {

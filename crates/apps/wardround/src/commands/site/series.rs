@@ -13,7 +13,7 @@ use tracing::{debug, info, warn};
 use wardround_client::Client;
 use wardround_identity::{Approvals, Kit, Name};
 use wardround_protocol::Status;
-use wardround_site::{Stopped, has_worked_for, is_state_folder};
+use wardround_site::{Stopped, has_worked_for};
 
 use super::ended_runs::EndedRuns;
 use crate::assignment::folder_of_run;
@@ -89,7 +89,7 @@ struct Next {
 }
 
 impl Runs<'_> {
-    /// The run that was started first or, if none is known to have been, the one with the lowest number.
+    /// The run that was started first or, if none is known to have been, one that this agent has begun, or else the lowest.
     async fn next(&mut self) -> Result<Option<Next>> {
         let mut studies = self.started_studies().await?;
         studies.sort_by_key(|status| status.turn);
@@ -101,18 +101,19 @@ impl Runs<'_> {
                 _ => remaining.push(run),
             }
         }
-        let is_finished = |run: &Name| studies.iter().any(|it| it.study.as_ref() == Some(run) && it.finished);
+        let is_under_way =
+            |run: &Name| studies.iter().any(|it| it.study.as_ref() == Some(run) && !it.finished);
         // No other agent can go on with a run that this one has begun, so this one must not take theirs meanwhile.
-        let extended = ended.iter().filter(|_| !studies.is_empty());
-        if remaining.iter().chain(extended).any(|run| !is_finished(run) && self.has_begun(run)) {
-            remaining.retain(|run| self.has_begun(run) || !self.seems_another_agents(run));
+        if remaining.iter().chain(&ended).any(|run| is_under_way(run) && self.has_begun(run)) {
+            remaining.retain(|run| self.has_begun(run) || !self.has_met_its_agent(run));
         }
         let is_among =
             |status: &Status, runs: &[Name]| status.study.as_ref().is_some_and(|it| runs.contains(it));
         let due = studies.iter().find(|it| is_among(it, &remaining) || is_among(it, &ended) && !it.finished);
         let started =
             due.and_then(|status| Some(Next { run: status.study.clone()?, turn: Some(status.turn) }));
-        Ok(started.or_else(|| remaining.into_iter().next().map(|run| Next { run, turn: None })))
+        let awaited = remaining.iter().find(|run| self.has_begun(run)).or(remaining.first());
+        Ok(started.or_else(|| awaited.map(|run| Next { run: run.clone(), turn: None })))
     }
 
     fn has_begun(&self, run: &Name) -> bool {
@@ -120,16 +121,9 @@ impl Runs<'_> {
         approval.is_some_and(|it| has_worked_for(&folder_of_run(self.state, run), it.charter))
     }
 
-    /// Whether the kit has ever listed another folder for this run. A read-only kit lists none, so there it is enough that
-    /// this agent has never taken the run.
-    fn seems_another_agents(&self, run: &Name) -> bool {
-        let (own, listed) =
-            (folder_of_run(self.state, run), state_folders::in_kit(self.kit).unwrap_or_default());
-        if listed.is_empty() {
-            return !is_state_folder(&own);
-        }
-        let own = own.canonicalize().ok();
-        listed.iter().any(|it| it.study == *run && Some(&it.folder) != own.as_ref())
+    fn has_met_its_agent(&self, run: &Name) -> bool {
+        let approval = Approvals::in_kit(self.kit).get(run).ok().flatten();
+        approval.is_some_and(|it| state_folders::has_met_other_agent(&it, self.state))
     }
 
     /// The studies in the order of their starts, or none if the cluster does not answer.
