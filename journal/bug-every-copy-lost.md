@@ -16,6 +16,8 @@ The argument does not cover logs that are each damaged in a *different* record. 
 - The optimizer's state is only on the replicas, so even the newest version could not go on as it would have.
 - An export ends at the auditor's last checkpoint, and the lines after it are lost. The ledger cannot be rebuilt from lines either, since they leave out the plan of the next round, the open round and the order ids.
 
+We tried it on real processes. Three sites saved ten versions of a small model after a backup, with 101 further audit lines, and then every process was killed. We searched all state folders and kits for each version's weights, and found none of the ten. The agents had held their copies in memory only. So even a perfect adoption would have restored nothing there.
+
 Take two runs that differ only in one audit line after the backup, such as a stranger's refusal, and in which no member is told of anything later. Once the disks are lost, every byte that is left anywhere is the same in both. Any restore gives both the same log, which is wrong for one. So the promise fails as soon as two versions, or one line that nobody exported, came after the backup. Adoption would only narrow the loss, as a later backup does, and it would let one member's file decide the cluster's history. The newest model can be saved by hand: its hash can be compared with the export, and a new study can start from it.
 
 **The test.** `test_every_saved_version_outlasts_the_loss_of_all_disks` in [`test_restores.py`](../python/tests/test_restores.py), and `test_a_cluster_goes_on_after_every_replicas_log_was_damaged` in [`test_open_disks.py`](../python/tests/test_open_disks.py).

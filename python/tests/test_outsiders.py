@@ -2,13 +2,16 @@
 
 import contextlib
 import json
+import os
 import time
+from pathlib import Path
 
 import pytest
 from OpenSSL import SSL
 
 from alliance import Alliance
 from cluster import wait_for
+from known_issue import known_issue, promise
 from mishaps import Mishaps
 
 
@@ -151,3 +154,21 @@ def test_a_node_on_an_old_disk_does_not_count_a_flood_again(mishaps):
     mishaps.end("node-1")
     mishaps.copy("old", "data-1")
     assert counted_after_a_start() == counted
+
+
+@known_issue("member-fills-the-log")
+def test_a_members_forbidden_requests_cost_a_node_little_processor_time(mishaps):
+    """The member hangs up, so it waits for no slowed answer."""
+    mishaps.start_nodes()
+    mishaps.enrol_sites("a")
+
+    def seconds_after(requests: int) -> float:
+        for _ in range(requests):
+            with contextlib.suppress(SSL.Error), contextlib.closing(mishaps.connect("a", 1)) as connection:
+                connection.sendall(b"GET /v1/nothing HTTP/1.1\r\nHost: node\r\n\r\n")
+        figures = Path(f"/proc/{mishaps.processes['node-1'].pid}/stat").read_text().split()
+        return (int(figures[13]) + int(figures[14])) / os.sysconf("SC_CLK_TCK")
+
+    after_a_flood = seconds_after(500)
+    more = seconds_after(3000) - after_a_flood
+    promise(more < 0.1, f"its further requests took {more:.1f} s")
