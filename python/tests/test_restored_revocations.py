@@ -31,6 +31,33 @@ def test_members_that_were_revoked_after_the_backup_stay_shut_out(mishaps):
         mishaps.run(f"audit verify {kit}.jsonl --kit {kit}")
 
 
+def test_so_does_a_node(mishaps):
+    mishaps.begin()
+    mishaps.operate("cluster backup backup")
+    mishaps.copy("node-3", "stolen")
+    mishaps.operate("roster revoke 3 --role node")
+    for node in 1, 2:
+        addresses = mishaps.folder / f"node-{node}/cluster.toml"
+        wait_for(lambda it=addresses: f":{mishaps.ports[3]}" not in it.read_text(), "the kit to drop node 3")
+    mishaps.lose(*NODES)
+
+    mishaps.copy("node-1", "with-the-old-list")
+    shutil.copy(mishaps.folder / "stolen/cluster.toml", mishaps.folder / "with-the-old-list")
+    run = mishaps.attempt("cluster restore backup --kit with-the-old-list --data refused")
+    assert "node 3 was revoked after the backup" in run.stderr, "the thief is a replica again"
+
+
+def test_a_key_that_was_enrolled_and_revoked_after_the_backup_cannot_be_enrolled_again(mishaps):
+    mishaps.start_nodes()
+    mishaps.enrol_sites("a")
+    mishaps.operate("cluster backup backup")
+    mishaps.enrol_sites("b")
+    mishaps.operate("roster revoke b")
+    mishaps.restore()
+    run = mishaps.attempt("roster add b.admission --kit operator")
+    assert run.returncode != 0 and "revoked" in run.stderr, run.stdout
+
+
 def test_a_damaged_note_of_revocations_does_not_count_as_none(mishaps):
     mishaps.start_nodes()
     mishaps.enrol_sites("a")

@@ -35,6 +35,7 @@ pub fn note(kit: &Kit, mut revocations: Revocations) {
     if let Some(known) = known.clone() {
         revocations.site_keys.extend(known.site_keys);
         revocations.staff.extend(known.staff);
+        revocations.nodes.extend(known.nodes);
     }
     if known.as_ref() == Some(&revocations) {
         return;

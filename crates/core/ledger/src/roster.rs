@@ -38,6 +38,7 @@ pub struct Revocations {
     pub site_keys: BTreeSet<PublicKey>,
     pub convicted_keys: BTreeSet<PublicKey>,
     pub staff: BTreeSet<(Role, Name)>,
+    pub nodes: BTreeSet<NodeId>,
 }
 
 impl Roster {
@@ -80,13 +81,20 @@ impl Roster {
             site_keys: &self.keys - &in_use.collect(),
             convicted_keys: self.convicted.iter().filter_map(key_of).collect(),
             staff: self.revoked_staff.clone(),
+            nodes: self.revoked_nodes.clone(),
         }
     }
 
     /// A command that changes [`Self::revocations`] changes one of these numbers, which take no time to get.
-    pub fn revocation_counts(&self) -> [usize; 4] {
+    pub fn revocation_counts(&self) -> [usize; 5] {
         let replaced_keys = self.keys.len().saturating_sub(self.sites.len());
-        [replaced_keys, self.revoked.len(), self.convicted.len(), self.revoked_staff.len()]
+        [
+            replaced_keys,
+            self.revoked.len(),
+            self.convicted.len(),
+            self.revoked_staff.len(),
+            self.revoked_nodes.len(),
+        ]
     }
 
     pub fn get(&self, site: &Name) -> Option<&Enrolment> {
@@ -187,7 +195,12 @@ impl Roster {
                 revoked.push((Role::Site, name.clone()));
             }
         }
+        // Some of these keys were enrolled only after the backup, and the operator will repeat those enrolments.
+        self.keys.extend(later.site_keys.iter().chain(&later.convicted_keys));
         revoked.extend(later.staff.iter().filter(|&it| self.revoked_staff.insert(it.clone())).cloned());
+        for &id in later.nodes.iter().filter(|&&id| self.revoked_nodes.insert(id)) {
+            revoked.push((Role::Node { id }, format!("node-{id}").parse().expect("it is a valid name")));
+        }
         for (role, name) in revoked.iter().cloned() {
             audit.record(AllianceEvent::StillRevoked { role, name });
         }

@@ -92,6 +92,7 @@ impl Ledger {
         let mut revoked = Vec::new();
         let Applied { lines, .. } = self.audited(self.audit.last_at, authority, |ledger, audit| {
             revoked = ledger.roster.revoke_again(later, audit);
+            later.nodes.iter().for_each(|&node| ledger.nodes.remove(node));
             if !revoked.is_empty() {
                 ledger.follow_roster(authority, audit);
                 audit.checkpoint(authority);
