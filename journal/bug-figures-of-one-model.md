@@ -1,6 +1,6 @@
 # Two evaluations of nearly the same model can show one hospital's figures
 
-**This bug is open** for a model that was changed slightly, or is evaluated in another cluster. It is fixed for the same values in one cluster. It needs no lie, only a reader of both figures.
+**This bug is open** for a model that was changed slightly, or is evaluated in another cluster, or in one that was restored from a backup older than the first evaluation (YC1). It is fixed for the same values in one cluster. It needs no lie, only a reader of both figures.
 
 **How it showed.** [A review](attacking-sides-and-aggregators.md) had five real sites score a study's last version. A second study started from that version without one of them, and its first round evaluated the same model.
 Each audit line has the pooled loss and the number of records. Their difference gave the missing site's loss to six digits.
@@ -27,12 +27,13 @@ A file that was saved again has another hash. So the node that starts a study co
 
 Later independent tests found three more ways. Two absent sites whose own figures another study shows counted among the three that hide a site (ZB9). A figure is now hidden if the difference is too small either with or without such sites.
 
-The same eight sites evaluated a model twice, and one had admitted a patient in between, whose loss followed to nine digits (YB3). Each study now notes the weights that its sites declare, and the same sites' figure is hidden if one or two of those differ. It is also hidden if its number of records differs by less than the least cell from that of a study with `train = false`.
+The same eight sites evaluated a model twice, and one had admitted a patient in between, whose loss followed to nine digits (YB3). Each study now notes the weights that its sites declare, and the same sites' figure is hidden if one or two of those differ. It is also hidden if its number of records differs by less than the least cell from the earlier one's.
 
 And the figures of the north, the south and all nine sites gave the ninth. The ledger now [eliminates](../crates/core/ledger/src/combined_figures.rs) over up to 32 earlier sets on the model, and hides a figure with which some combination has only one or two sites.
-A test of that (QE3) still got a new patient from two regions and the whole, and from a second study with another `max_samples`. So it eliminates once more without the sites whose weight has changed, and compares weights up to the lower of the two caps. A new key is noticed only between two figures of the same sites.
+A test of that (QE3) still got a new patient from two regions and the whole, and from a second study with another `max_samples`. So it eliminates once more without the sites whose weight has changed, and compares weights up to the lower of the two caps. A new key is noticed only between two figures of the same sites. [Seven more gaps](bug-new-patient-in-figures.md) were closed after that.
 
 **What is left.** Records that change at one site go unnoticed if its weight stays, and their number changes by none or by many. [No rule can recognize nearly equal models](bug-nearly-equal-models.md). A loss changes smoothly with the model, so a rule would have to hide the figures of all models within some distance. A late step of training is as short as any such distance, so every round after a dropout would lose its figures.
+A restored cluster cannot know what was evaluated after its backup, and to assume the worst would forbid every validation of an older model.
 A version with named sums is recognized only by its file. Release 0.4.0 noted no keys, and only a study's latest figures. If one site is silent in one round and another in the next, the difference is of those two. The nodes see both sums in any case, and figures with silent sites are compared only in pairs. `audit verify` does not check the rule.
 
 [The rule on the named sums of two studies](bug-sums-of-two-studies.md) is applied only when a study starts. An independent test got a sixth site's two cases from two censuses in two ways. In one, that site enrolled just after the start of the second census, whose charter had no `sites`. In the other, both censuses were started before either had run.

@@ -312,3 +312,12 @@ def test_it_finds_a_renewal_that_the_operator_has_not_added(healthy):
     healthy.operate("roster add late.admission")
     healthy.admit("late")
     wait_for(lambda: "cluster_not_renewed" in examine(healthy, "--kit late"), "the missing step to be named")
+
+
+def test_it_does_not_call_a_membership_ended_that_the_root_has_renewed(healthy):
+    healthy.admit("away", "--member-for 0s")
+    healthy.operate("roster add away.admission")
+    (healthy.folder / "roster.json").write_text(json.dumps(healthy.operate("roster list")))
+    healthy.run("alliance renew roster.json --root root --out renewed")
+    healthy.operate("roster add renewed")
+    assert examine(healthy, "--kit away") == {"approval_missing": "warning"}

@@ -13,11 +13,29 @@ pub(crate) fn exposes_more(earlier: &[BTreeSet<u32>], new: &BTreeSet<u32>) -> bo
     !earlier.contains(new) && !exposed(earlier.iter().chain([new])).is_subset(&exposed(earlier.iter()))
 }
 
+/// If the `new` set follows from `earlier` ones, by how much its number of records differs from what follows for that.
+/// Where the earlier ones disagree among themselves, the first of them count.
+pub(crate) fn unexplained_records(
+    earlier: &[(BTreeSet<u32>, u64)],
+    new: &(BTreeSet<u32>, u64),
+) -> Option<u64> {
+    let sites = BTreeSet::from_iter(earlier.iter().chain([new]).flat_map(|(set, _)| set));
+    let row = |(set, records): &(BTreeSet<u32>, u64)| {
+        Vec::from_iter(sites.iter().map(|site| set.contains(site).into()).chain([records % PRIME]))
+    };
+    let mut rest = row(new);
+    for (pivot, other) in eliminated(earlier.iter().map(row), sites.len()) {
+        clear(&mut rest, pivot, &other);
+    }
+    let records = rest.pop()?;
+    rest.iter().all(|&it| it == 0).then(|| records.min(PRIME - records))
+}
+
 fn exposed<'a>(sets: impl Iterator<Item = &'a BTreeSet<u32>> + Clone) -> BTreeSet<u32> {
     let sites = Vec::from_iter(BTreeSet::from_iter(sets.clone().flatten().copied()));
     let rows = sets.map(|set| sites.iter().map(|site| set.contains(site).into()).collect());
     let (mut exposed, mut by_rest) = (BTreeSet::new(), BTreeMap::new());
-    for (pivot, mut rest) in eliminated(rows) {
+    for (pivot, mut rest) in eliminated(rows, sites.len()) {
         rest[pivot] = 0;
         let others = Vec::from_iter((0..sites.len()).filter(|&column| rest[column] != 0));
         if others.len() < 2 {
@@ -29,12 +47,12 @@ fn exposed<'a>(sets: impl Iterator<Item = &'a BTreeSet<u32>> + Clone) -> BTreeSe
     exposed.into_iter().map(|column| sites[column]).collect()
 }
 
-/// The independent rows by their pivots. Each has 1 at its own pivot, and 0 at the others'.
-fn eliminated(rows: impl Iterator<Item = Vec<u64>>) -> BTreeMap<usize, Vec<u64>> {
+/// The independent rows by their pivots, which lie in the first `columns`. Each has 1 at its own pivot, and 0 at the others'.
+fn eliminated(rows: impl Iterator<Item = Vec<u64>>, columns: usize) -> BTreeMap<usize, Vec<u64>> {
     let mut done = BTreeMap::<usize, Vec<u64>>::new();
     for mut row in rows {
         done.iter().for_each(|(&pivot, other)| clear(&mut row, pivot, other));
-        let Some(pivot) = row.iter().position(|&value| value != 0) else { continue };
+        let Some(pivot) = row[..columns].iter().position(|&value| value != 0) else { continue };
         let row = with_one_at(pivot, row);
         done.values_mut().for_each(|other| clear(other, pivot, &row));
         done.insert(pivot, row);

@@ -5,28 +5,51 @@
 //! sites, the difference of their figures is those sites' own. No round need wait for that, so the later figure is hidden.
 //! So it is if only a few records have changed in between, or if several earlier figures together would give such a difference.
 
-use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use wardround_identity::{Digest, Name};
 use wardround_model::Metrics;
 use wardround_protocol::{Charter, Risk};
 use wardround_secagg::retry::SiteSet;
 
-use crate::combined_figures::exposes_more;
+use crate::combined_figures::{exposes_more, unexplained_records};
+use crate::shown_figures::{Extent, Occasion, ShownFigures, keys};
 use crate::{Decision, Roster, Round, Studies, Study};
 
 /// A figure is combined with at most so many earlier sets of sites. The work grows with their square.
 const MOST_COMBINED: usize = 32;
 
-/// The sites of an earlier figure, and those whose weight, and so whose records, have changed since.
-type KnownSum<'a> = (&'a SiteSet, BTreeSet<u32>);
+/// A round's figures, as they are held against the earlier ones of its model.
+struct Comparison<'a> {
+    charter: &'a Charter,
+    roster: &'a Roster,
+    counted: BTreeSet<Name>,
+    /// What each site of the pooled figures has declared.
+    weights: BTreeMap<u32, u32>,
+    /// Those from which the sites' blurs follow. Exact metrics have none.
+    keys: Vec<(u32, [u8; 8])>,
+    extents: BTreeMap<String, Extent>,
+    known_sums: BTreeMap<String, Vec<KnownSum<'a>>>,
+    /// The sites that any study of the known sums shows, and the lowest cap on weights among those studies.
+    shown_sites: BTreeSet<&'a Name>,
+    cap: u32,
+    metrics: &'a mut Metrics,
+}
+
+/// An earlier figure that covers all of its round's sites.
+#[derive(PartialEq)]
+struct KnownSum<'a> {
+    sites: &'a SiteSet,
+    weights: Rc<BTreeMap<u32, u32>>,
+    records: Option<u64>,
+}
 
 impl Studies {
     /// Hides those figures of a round's last decision from which an earlier round's could be subtracted.
     pub(crate) fn hide_figures_that_subtract(
         &mut self,
-        study: Digest,
+        digest: Digest,
         decision: &mut Decision,
         roster: &Roster,
     ) {
@@ -35,117 +58,177 @@ impl Studies {
             Decision::Score(metrics) => metrics.as_mut(),
             _ => None,
         };
-        let Some((metrics, own)) = metrics.zip(self.get_mut(study)) else { return };
-        own.note_blur_keys(roster);
-        let study = self.get(study).expect("it was there a moment ago");
-        let counted =
-            BTreeSet::from_iter(study.round().and_then(Round::unmaskable_sites).into_iter().flatten());
-        let mut figures =
-            Vec::from_iter(metrics.shown().filter_map(|it| Some((it.clone(), metrics.silent_sites(it)?))));
-        let declared = study.round().map(Round::accepted_weights).unwrap_or_default();
-        let weights = BTreeMap::from_iter(
-            (counted.difference(&study.charter.body.shown_sites))
-                .filter_map(|name| Some((roster.get(name)?.number, *declared.get(name)?))),
-        );
-        // For each figure, the sets of sites whose sum the audit log has.
-        let mut known_sums = BTreeMap::<String, Vec<KnownSum>>::new();
-        let mut shown_sites = BTreeSet::from_iter(&study.charter.body.shown_sites);
+        let Some((metrics, study)) = metrics.zip(self.get(digest)) else { return };
+        let mut comparison = Comparison::new(study, roster, metrics);
+        let is_saved_again = |study: &Study, model, original| {
+            model == study.charter.body.first_model
+                && self.comparisons.began_with_values_of(study.digest, original)
+        };
+        let ours = study.newest().hash;
         for other in self.iter().filter(|other| must_differ(study, other)) {
-            // A study that trains nothing may have thousands of rounds in a row with the same sites.
-            let (mut last, mut new_blurs) = (None, None);
-            let is_saved_again = |study: &Study, model, original| {
-                model == study.charter.body.first_model
-                    && self.comparisons.began_with_values_of(study.digest, original)
-            };
-            let ours = study.newest().hash;
-            let is_ours = |theirs| {
+            comparison.hold_against(other, |theirs| {
                 theirs == ours || is_saved_again(study, ours, theirs) || is_saved_again(other, theirs, ours)
-            };
-            for earlier in other.evaluations_of(is_ours) {
-                let (own_sites, unshown) = match last {
-                    Some((sites, known)) if sites == earlier.sites => known,
-                    _ => own_sites(
-                        (&study.charter.body, &counted),
-                        (&other.charter.body, earlier.sites),
-                        roster,
-                    ),
-                };
-                last = Some((earlier.sites, (own_sites, unshown)));
-                let reblurred = (new_blurs.get_or_insert_with(|| other.new_blurs(roster)).iter())
-                    .filter(|&&(site, since)| earlier.version < since && earlier.sites.contains(site))
-                    .count() as u32;
-                // The same sites' figures then differ only by those few sites' records.
-                let has_few_new_blurs = !study.charter.body.metrics.exact
-                    && own_sites == [0; 2]
-                    && (1..Metrics::LEAST_SITES).contains(&reblurred);
-                let cap = study.charter.body.max_weight.min(other.charter.body.max_weight);
-                let changed =
-                    LazyCell::new(|| other.shown_figures().other_weights(earlier.version, &weights, cap));
-                let has_few_new_weights =
-                    own_sites == [0; 2] && (1..Metrics::LEAST_SITES).contains(&(changed.len() as u32));
-                figures.retain(|(name, ours)| {
-                    let Some(theirs) = other.silent_sites(name, earlier.version) else { return true };
-                    let sums = known_sums.entry(name.clone()).or_default();
-                    if [*ours, theirs] == [0; 2]
-                        && sums.len() < MOST_COMBINED
-                        && !sums.iter().any(|it| it.0 == earlier.sites && it.1 == *changed)
-                    {
-                        sums.push((earlier.sites, BTreeSet::clone(&changed)));
-                        shown_sites.extend(&other.charter.body.shown_sites);
-                    }
-                    let records =
-                        metrics.records_of(name).zip(other.shown_figures().records(name, earlier.version));
-                    let few = 1..u64::from(study.charter.body.disclosure.least_cell);
-                    let has_few_new_records = own_sites == [0; 2]
-                        && records.is_some_and(|(now, then)| few.contains(&now.abs_diff(then)));
-                    let subtracts = has_few_new_blurs
-                        || has_few_new_weights
-                        || has_few_new_records
-                        || [own_sites, unshown]
-                            .into_iter()
-                            .any(|it| may_differ_in_few_sites(it, [*ours, theirs]));
-                    if subtracts {
-                        metrics.hide(name);
-                    }
-                    !subtracts
-                });
-            }
+            });
         }
-        let pooled = roster.sites().filter(|(name, _)| !shown_sites.contains(name)).map(|(_, it)| it.number);
-        hide_combinations(metrics, &known_sums, &pooled.collect(), |site| weights.contains_key(&site));
-        let digest = study.digest;
-        self.get_mut(digest).expect("it was there a moment ago").note_extent_of_figures(&weights, metrics);
+        comparison.hide_combinations();
+        let Comparison { keys, weights, .. } = comparison;
+        self.get_mut(digest).expect("it was there a moment ago").note_sites_of_figures(&keys, &weights);
     }
 }
 
-/// Hides each figure that several `known_sums` would turn into that of one or two of the `pooled` sites.
-fn hide_combinations(
-    metrics: &mut Metrics,
-    known_sums: &BTreeMap<String, Vec<KnownSum>>,
-    pooled: &BTreeSet<u32>,
-    is_counted: impl Fn(u32) -> bool,
-) {
-    let new = pooled.iter().copied().filter(|&site| is_counted(site)).collect();
-    // A study's figures usually have the same sums.
-    let mut last = None;
-    for (name, sums) in known_sums.iter().filter(|(_, sums)| sums.len() > 1) {
-        let exposes = match last {
-            Some((same, exposes)) if same == sums => exposes,
-            // A changed site's new records are in the new figure alone. But its weight may also have changed by itself.
-            _ => [false, true].into_iter().any(|without_changed| {
-                let members = |(sites, changed): &KnownSum| {
-                    let is_in =
-                        |site: &u32| sites.contains(*site) && !(without_changed && changed.contains(site));
-                    pooled.iter().copied().filter(is_in).collect()
-                };
-                exposes_more(&Vec::from_iter(sums.iter().map(members)), &new)
-            }),
-        };
-        last = Some((sums, exposes));
-        if exposes {
-            metrics.hide(name);
+impl<'a> Comparison<'a> {
+    fn new(study: &'a Study, roster: &'a Roster, metrics: &'a mut Metrics) -> Self {
+        let charter = &study.charter.body;
+        let counted =
+            BTreeSet::from_iter(study.round().and_then(Round::unmaskable_sites).into_iter().flatten());
+        let declared = study.round().map(Round::accepted_weights).unwrap_or_default();
+        let weights = BTreeMap::from_iter(
+            (counted.difference(&charter.shown_sites))
+                .filter_map(|name| Some((roster.get(name)?.number, *declared.get(name)?))),
+        );
+        Self {
+            charter,
+            roster,
+            counted,
+            weights,
+            keys: if charter.metrics.exact { Vec::new() } else { keys(roster).collect() },
+            extents: Extent::of_each(metrics),
+            known_sums: BTreeMap::new(),
+            shown_sites: charter.shown_sites.iter().collect(),
+            cap: charter.max_weight,
+            metrics,
         }
     }
+
+    fn hold_against(&mut self, other: &'a Study, is_our_model: impl Fn(Digest) -> bool) {
+        let (charter, shown) = (&other.charter.body, other.shown_figures());
+        // A study that trains nothing may have thousands of rounds in a row with the same sites.
+        let mut last = None;
+        for earlier in other.evaluations_of(is_our_model) {
+            let own_sites = match last {
+                Some((sites, known)) if sites == earlier.sites => known,
+                _ => own_sites((self.charter, &self.counted), (charter, earlier.sites), self.roster),
+            };
+            last = Some((earlier.sites, own_sites));
+            for occasion in shown.occasions(earlier.version) {
+                self.hide_own_figures(&shown, occasion);
+                self.hide_pooled_figures((charter, earlier.sites), own_sites, &shown, occasion);
+            }
+        }
+    }
+
+    fn hide_own_figures(&mut self, shown: &ShownFigures, occasion: Occasion) {
+        for (site, own) in &mut self.metrics.by_site {
+            let change =
+                |(name, now): (String, u64)| Some(now.abs_diff(shown.own_records(site, &name, occasion)?));
+            if own.records_of_each().into_iter().any(|it| are_few_records(change(it), self.charter)) {
+                own.hide_all();
+            }
+        }
+    }
+
+    fn hide_pooled_figures(
+        &mut self,
+        (charter, sites): (&'a Charter, &'a SiteSet),
+        (own_sites, unshown): ([u32; 2], [u32; 2]),
+        shown: &ShownFigures,
+        occasion: Occasion,
+    ) {
+        let both =
+            |(name, &ours): (&String, &Extent)| Some((name.clone(), ours, shown.extent(name, occasion)?));
+        let shared = Vec::from_iter(self.extents.iter().filter_map(both));
+        let weights = Rc::new(BTreeMap::from_iter(shown.weights(occasion).filter(|it| sites.contains(it.0))));
+        // Two studies may cap their weights differently.
+        let cap = self.charter.max_weight.min(charter.max_weight);
+        let reweighed = (weights.iter()).filter(|&(site, &then)| {
+            self.weights.get(site).is_some_and(|&now| now.min(cap) != then.min(cap))
+        });
+        let reblurred = shown.rekeyed(occasion, &self.keys).filter(|&site| sites.contains(site));
+        let change =
+            |(_, ours, theirs): &(String, Extent, Extent)| Some(ours.records?.abs_diff(theirs.records?));
+        let has_few_changes = own_sites == [0; 2]
+            && (are_few_sites(reweighed.count())
+                || are_few_sites(reblurred.count())
+                || shared.iter().any(|it| are_few_records(change(it), self.charter)));
+        for (name, ours, theirs) in shared {
+            let silent = [ours.silent, theirs.silent];
+            if has_few_changes
+                || [own_sites, unshown].into_iter().any(|it| may_differ_in_few_sites(it, silent))
+            {
+                self.metrics.hide(&name);
+            }
+            if silent == [0; 2] {
+                let sums = self.known_sums.entry(name).or_default();
+                sums.retain(|it| (it.sites, &it.weights) != (sites, &weights));
+                if sums.len() < MOST_COMBINED {
+                    sums.push(KnownSum { sites, weights: weights.clone(), records: theirs.records });
+                    self.shown_sites.extend(&charter.shown_sites);
+                    self.cap = self.cap.min(cap);
+                }
+            }
+        }
+    }
+
+    /// Hides each figure that several known sums would turn into that of one or two sites, or of a few records.
+    fn hide_combinations(&mut self) {
+        let (mut last, mut exposing, mut has_few_records) = (None, BTreeSet::new(), false);
+        let combinable = || self.known_sums.iter().filter(|(_, sums)| sums.len() > 1);
+        for (name, sums) in combinable() {
+            // A study's figures usually have the same sums.
+            let case = (sums, self.extents[name].records);
+            let exposes = match last {
+                Some((same, exposes)) if same == case => exposes,
+                _ => {
+                    has_few_records |= are_few_records(self.unexplained_records(sums, case.1), self.charter);
+                    self.exposes_a_site(sums)
+                }
+            };
+            last = Some((case, exposes));
+            exposing.extend(exposes.then_some(name));
+        }
+        for (name, _) in combinable().filter(|(name, _)| has_few_records || exposing.contains(name)) {
+            self.metrics.hide(name);
+        }
+    }
+
+    fn unexplained_records(&self, sums: &[KnownSum], records: Option<u64>) -> Option<u64> {
+        let earlier = sums
+            .iter()
+            .rev()
+            .filter_map(|it| Some((self.pooled(|site| it.sites.contains(site)), it.records?)));
+        unexplained_records(
+            &Vec::from_iter(earlier),
+            &(self.pooled(|site| self.weights.contains_key(&site)), records?),
+        )
+    }
+
+    /// A site with another weight has other records, which do not cancel. But its weight may also have changed by itself.
+    fn exposes_a_site(&self, sums: &[KnownSum]) -> bool {
+        let all = sums.iter().map(|it| &*it.weights).chain([&self.weights]);
+        let newest = BTreeMap::from_iter(all.flatten().map(|(&site, &weight)| (site, weight.min(self.cap))));
+        let new = self.pooled(|site| self.weights.contains_key(&site));
+        [false, true].into_iter().any(|without_changed| {
+            let members = |sum: &KnownSum| {
+                let has_changed =
+                    |site| sum.weights.get(&site).is_some_and(|&it| it.min(self.cap) != newest[&site]);
+                self.pooled(|site| sum.sites.contains(site) && !(without_changed && has_changed(site)))
+            };
+            exposes_more(&Vec::from_iter(sums.iter().map(members)), &new)
+        })
+    }
+
+    fn pooled(&self, is_in: impl Fn(u32) -> bool) -> BTreeSet<u32> {
+        let unshown = self.roster.sites().filter(|(name, _)| !self.shown_sites.contains(name));
+        unshown.map(|(_, site)| site.number).filter(|&site| is_in(site)).collect()
+    }
+}
+
+fn are_few_sites(sites: usize) -> bool {
+    (1..Metrics::LEAST_SITES as usize).contains(&sites)
+}
+
+fn are_few_records(records: Option<u64>, charter: &Charter) -> bool {
+    records.is_some_and(|it| (1..u64::from(charter.disclosure.least_cell)).contains(&it))
 }
 
 /// The root's signature for a shared model covers its figures too.

@@ -1,5 +1,7 @@
 //! The pooled figures of a study's versions: the latest, which version is the best, and for how long none has been better.
 
+use std::borrow::Cow;
+
 use serde::{Deserialize, Serialize};
 use wardround_identity::Name;
 use wardround_model::Metrics;
@@ -44,14 +46,13 @@ impl Scores {
         self.latest.as_ref()
     }
 
-    /// How many counted sites this version's pooled figure lacks, or `None` if the audit log has no such figure.
     /// Format 8 kept only the latest figures, so those stand for all of its versions.
-    pub fn silent_sites(&self, name: &str, version: u64) -> Option<u32> {
-        if self.shown.is_empty() {
-            self.latest.as_ref()?.silent_sites(name)
-        } else {
-            self.shown.silent_sites(name, version)
+    pub fn shown_figures(&self) -> Cow<'_, ShownFigures> {
+        let mut shown = Cow::Borrowed(&*self.shown);
+        if shown.is_empty() && self.latest.is_some() {
+            shown.to_mut().note(0, self.latest.as_ref(), false);
         }
+        shown
     }
 
     pub fn best(&self, charter: &Charter) -> Option<Best> {

@@ -1,106 +1,136 @@
-//! Which pooled figures the audit log has for each version of a study.
+//! Which figures the audit log has for each version of a study, and which records are behind them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::Digest;
-use wardround_model::Metrics;
+use wardround_model::{Metrics, SiteMetrics};
 
 use crate::Roster;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ShownFigures {
-    /// Each figure's number of [silent sites](Metrics::silent_sites), which is `None` while the figure is not shown.
-    silent: BTreeMap<String, Changes<Option<u32>>>,
+    pooled: Figures<Extent>,
+    /// For each site that shows its own figures, their numbers of records.
+    own: BTreeMap<String, Figures<u64>>,
     /// The hash of each site's key, cut short, by its enrolment number. The blur of its counts follows from that key.
     keys: BTreeMap<u32, Changes<[u8; 8]>>,
     /// The weight that each site has declared. When it changes, so have the site's records.
     weights: BTreeMap<u32, Changes<u32>>,
-    /// Each figure's number of records, in a study that trains nothing.
-    records: BTreeMap<String, Changes<u64>>,
+    evaluated_twice: BTreeSet<u64>,
 }
 
-/// The versions at which something has changed, each with the new value.
-type Changes<T> = Vec<(u64, T)>;
+/// One evaluation of a version. A version that was scored is evaluated again if its study goes on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Occasion {
+    pub version: u64,
+    pub is_again: bool,
+}
+
+/// What a pooled figure covers.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Extent {
+    /// The number of [silent sites](Metrics::silent_sites).
+    pub silent: u32,
+    pub records: Option<u64>,
+}
+
+/// Each figure by its name. It is `None` while that figure is not shown.
+type Figures<T> = BTreeMap<String, Changes<Option<T>>>;
+
+/// When something has changed, each time with the new value.
+type Changes<T> = Vec<(Occasion, T)>;
+
+impl Extent {
+    /// Figures of format 6 have no provenance, and are taken to cover every counted site.
+    pub fn of_each(metrics: &Metrics) -> BTreeMap<String, Self> {
+        if metrics.provenance.is_none() {
+            let values = [("loss", metrics.loss()), ("auroc", metrics.auroc()), ("auprc", metrics.auprc())];
+            let named = metrics.named.iter().filter(|it| it.1.is_some()).map(|it| it.0.as_str());
+            let names = values.into_iter().filter(|it| it.1.is_some()).map(|it| it.0).chain(named);
+            return names
+                .map(|it| (it.into(), Self { silent: 0, records: metrics.records_of(it) }))
+                .collect();
+        }
+        let of = |name| Some(Self { silent: metrics.silent_sites(name)?, records: metrics.records_of(name) });
+        metrics.shown().filter_map(|name| Some((name.clone(), of(name)?))).collect()
+    }
+}
 
 impl ShownFigures {
     pub fn is_empty(&self) -> bool {
-        self.silent.is_empty()
+        self.pooled.is_empty() && self.own.is_empty()
     }
 
-    pub fn silent_sites(&self, name: &str, version: u64) -> Option<u32> {
-        value_at(self.silent.get(name)?, version)?
+    pub fn occasions(&self, version: u64) -> impl Iterator<Item = Occasion> {
+        let again = self.evaluated_twice.contains(&version).then_some(true);
+        [false].into_iter().chain(again).map(move |is_again| Occasion { version, is_again })
     }
 
-    /// Notes the keys with which the sites have evaluated this version.
-    pub fn note_keys(&mut self, version: u64, roster: &Roster) {
-        for (site, key) in keys(roster) {
-            note_change(self.keys.entry(site).or_default(), version, key);
-        }
+    pub fn extent(&self, name: &str, occasion: Occasion) -> Option<Extent> {
+        value_at(self.pooled.get(name)?, occasion)?
     }
 
-    pub fn note_weights(&mut self, version: u64, weights: &BTreeMap<u32, u32>) {
-        for (&site, &weight) in weights {
-            note_change(self.weights.entry(site).or_default(), version, weight);
-        }
+    pub fn own_records(&self, site: &str, name: &str, occasion: Occasion) -> Option<u64> {
+        value_at(self.own.get(site)?.get(name)?, occasion)?
     }
 
-    /// Those of these sites that had declared another weight when they evaluated this version. Two studies may cap their
-    /// weights differently, so they are compared only up to `cap`.
-    pub fn other_weights(&self, version: u64, weights: &BTreeMap<u32, u32>, cap: u32) -> BTreeSet<u32> {
-        let earlier = |site| value_at(self.weights.get(site)?, version);
-        let changed = weights
-            .iter()
-            .filter(|&(site, &now)| earlier(site).is_some_and(|it| it.min(cap) != now.min(cap)));
-        changed.map(|(&site, _)| site).collect()
+    /// The last weight that each site had declared by then.
+    pub fn weights(&self, occasion: Occasion) -> impl Iterator<Item = (u32, u32)> {
+        self.weights.iter().filter_map(move |(&site, changes)| Some((site, value_at(changes, occasion)?)))
     }
 
-    pub fn note_records(&mut self, version: u64, metrics: &Metrics) {
-        for (name, records) in metrics.shown().filter_map(|name| Some((name, metrics.records_of(name)?))) {
-            note_change(self.records.entry(name.clone()).or_default(), version, records);
-        }
-    }
-
-    pub fn records(&self, name: &str, version: u64) -> Option<u64> {
-        value_at(self.records.get(name)?, version)
-    }
-
-    /// Each site that has had another key than it has now, with the first version that it may have evaluated under this one.
-    pub fn new_keys(&self, roster: &Roster) -> Vec<(u32, u64)> {
-        let since = |(site, key)| match self.keys.get(&site)?[..] {
-            [.., (_, last)] if last != key => Some((site, u64::MAX)),
-            [.., _, (since, _)] => Some((site, since)),
-            _ => None,
+    /// The sites that had another key then than they have in `keys`.
+    pub fn rekeyed(&self, occasion: Occasion, keys: &[(u32, [u8; 8])]) -> impl Iterator<Item = u32> {
+        let earlier = move |site| {
+            let changes = self.keys.get(site)?;
+            // Format 8 noted no keys, so the first that is known stands for those before.
+            value_at(changes, occasion).or(changes.first().map(|it| it.1))
         };
-        keys(roster).filter_map(since).collect()
+        keys.iter().filter(move |(site, key)| earlier(site).is_some_and(|it| it != *key)).map(|it| it.0)
+    }
+
+    pub fn note_sites(&mut self, occasion: Occasion, keys: &[(u32, [u8; 8])], weights: &BTreeMap<u32, u32>) {
+        for &(site, key) in keys {
+            note_change(self.keys.entry(site).or_default(), occasion, key);
+        }
+        for (&site, &weight) in weights {
+            note_change(self.weights.entry(site).or_default(), occasion, weight);
+        }
     }
 
     /// `is_again` says that this version has had figures before, which stay in the audit log.
     pub fn note(&mut self, version: u64, metrics: Option<&Metrics>, is_again: bool) {
-        for name in metrics.into_iter().flat_map(Metrics::shown) {
-            self.silent.entry(name.clone()).or_default();
-        }
-        for (name, changes) in &mut self.silent {
-            let (before, now) =
-                (changes.last().and_then(|it| it.1), metrics.and_then(|it| it.silent_sites(name)));
-            if now != before && (now.is_some() || !is_again) {
-                changes.push((version, now));
-            }
+        let (occasion, none) = (Occasion { version, is_again }, Metrics::default());
+        let metrics = metrics.unwrap_or(&none);
+        self.evaluated_twice.extend(is_again.then_some(version));
+        note_figures(&mut self.pooled, occasion, Extent::of_each(metrics));
+        metrics.by_site.keys().for_each(|site| _ = self.own.entry(site.clone()).or_default());
+        for (site, figures) in &mut self.own {
+            let records = metrics.by_site.get(site).map(SiteMetrics::records_of_each);
+            note_figures(figures, occasion, records.unwrap_or_default());
         }
     }
 }
 
-fn note_change<T: PartialEq>(changes: &mut Changes<T>, version: u64, value: T) {
+fn note_figures<T: Copy + PartialEq>(figures: &mut Figures<T>, occasion: Occasion, now: BTreeMap<String, T>) {
+    now.keys().for_each(|name| _ = figures.entry(name.clone()).or_default());
+    for (name, changes) in figures {
+        note_change(changes, occasion, now.get(name).copied());
+    }
+}
+
+fn note_change<T: PartialEq>(changes: &mut Changes<T>, occasion: Occasion, value: T) {
     if changes.last().is_none_or(|(_, last)| *last != value) {
-        changes.push((version, value));
+        changes.push((occasion, value));
     }
 }
 
-fn value_at<T: Copy>(changes: &Changes<T>, version: u64) -> Option<T> {
-    changes[..changes.partition_point(|&(since, _)| since <= version)].last().map(|&(_, value)| value)
+fn value_at<T: Copy>(changes: &Changes<T>, occasion: Occasion) -> Option<T> {
+    changes[..changes.partition_point(|&(since, _)| since <= occasion)].last().map(|&(_, value)| value)
 }
 
-fn keys(roster: &Roster) -> impl Iterator<Item = (u32, [u8; 8])> {
+pub(crate) fn keys(roster: &Roster) -> impl Iterator<Item = (u32, [u8; 8])> {
     roster.sites().map(|(_, site)| {
         let hash = Digest::of_value("wardround site key v1", &site.membership.body.key);
         (site.number, *hash.as_bytes().first_chunk().expect("a digest has 32 bytes"))

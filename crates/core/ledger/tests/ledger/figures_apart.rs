@@ -52,7 +52,7 @@ fn several_figures_do_not_combine_into_that_of_one_or_two_sites() {
     assert_eq!(rounds.map(|sites| shows_its_loss(&mut rig, sites)), [true, true, false, true, true]);
 }
 
-fn for_many_rounds(mut rig: Rig) -> Rig {
+pub fn for_many_rounds(mut rig: Rig) -> Rig {
     rig.steer(Steering::Amend(Settings { rounds: 9, ..rig.ledger.study().unwrap().settings().clone() }));
     rig
 }

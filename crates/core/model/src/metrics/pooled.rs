@@ -110,16 +110,7 @@ impl Metrics {
 
     /// The number of records behind the pooled figure of this name, as far as it is shown.
     pub fn records_of(&self, name: &str) -> Option<u64> {
-        match self.named.get(name) {
-            None => Some(self.records),
-            Some(Some(Figure::Mean { records, .. } | Figure::Feature { count: records, .. })) => {
-                Some(*records)
-            }
-            Some(Some(Figure::Histogram { counts, .. })) => {
-                Some(counts.iter().flatten().copied().fold(0, u64::saturating_add))
-            }
-            Some(Some(Figure::Sum { .. }) | None) => None,
-        }
+        self.named.get(name).map_or(Some(self.records), |figure| figure.as_ref()?.records())
     }
 
     /// Hides the pooled figure of this name, if it is shown.
@@ -173,6 +164,22 @@ impl SiteMetrics {
             _ => self.named.get(name)?.as_ref()?.value(),
         }
     }
+
+    /// The number of records behind each figure that shows it.
+    pub fn records_of_each(&self) -> BTreeMap<String, u64> {
+        let of = |name| self.named.get(name).map_or(Some(self.records), |figure| figure.as_ref()?.records());
+        let shown = self.provenance.iter().flat_map(|provenance| provenance.sites.keys());
+        shown.filter_map(|name| Some((name.clone(), of(name)?))).collect()
+    }
+
+    pub fn hide_all(&mut self) {
+        (self.records, self.loss, self.auroc, self.auprc) = (0, None, None, None);
+        self.named.values_mut().for_each(|figure| *figure = None);
+        if let Some(provenance) = &mut self.provenance {
+            provenance.errors.clear();
+            provenance.hidden.extend(std::mem::take(&mut provenance.sites).into_keys());
+        }
+    }
 }
 
 impl From<Metrics> for SiteMetrics {
@@ -189,6 +196,16 @@ impl Figure {
         match *self {
             Self::Sum { value } | Self::Mean { value, .. } => Some(value),
             Self::Histogram { .. } | Self::Feature { .. } => None,
+        }
+    }
+
+    fn records(&self) -> Option<u64> {
+        match self {
+            Self::Mean { records, .. } | Self::Feature { count: records, .. } => Some(*records),
+            Self::Histogram { counts, .. } => {
+                Some(counts.iter().flatten().copied().fold(0, u64::saturating_add))
+            }
+            Self::Sum { .. } => None,
         }
     }
 }

@@ -12,12 +12,9 @@ use super::Finding;
 const EXTEND: &str =
     "A site repeats `wardround enrol request` in this folder. Anyone else asks the alliance for a new kit.";
 
-pub fn check(dir: &Path) -> (Option<Kit>, Vec<Finding>) {
+pub fn load(dir: &Path) -> (Option<Kit>, Vec<Finding>) {
     match Kit::load(dir) {
-        Ok(kit) => {
-            let findings = [membership(&kit.membership().body)].into_iter().chain(exposed_key(dir)).collect();
-            (Some(kit), findings)
-        }
+        Ok(kit) => (Some(kit), Vec::new()),
         Err(_) if dir.join(KEY).exists() && !dir.join("certificate.pem").exists() => {
             let fix = "Send the request to the alliance, and give its answer to `wardround enrol accept`.";
             (None, vec![Finding::problem("kit_incomplete", "the kit has a key, but no admission", fix)])
@@ -27,6 +24,10 @@ pub fn check(dir: &Path) -> (Option<Kit>, Vec<Finding>) {
             (None, vec![Finding::problem("kit_unusable", error, fix)])
         }
     }
+}
+
+pub fn check(kit: &Kit, dir: &Path) -> Vec<Finding> {
+    [membership(&kit.membership().body)].into_iter().chain(exposed_key(dir)).collect()
 }
 
 const KEY: &str = "identity.key";

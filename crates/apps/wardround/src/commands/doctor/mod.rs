@@ -56,10 +56,12 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
     };
     // A trainer is started only as the agent would start it, and so never without a plan for its confinement.
     let mut trainer = Ok(Vec::new());
-    let (kit, found) = kit::check(&args.kit);
+    let (kit, found) = kit::load(&args.kit);
     report(found);
     if let Some(kit) = &kit {
         let (found, status) = route::check(kit, args.timeout).await;
+        // Asking the cluster has fetched any renewal.
+        report(kit::check(kit, &args.kit));
         report(found);
         if kit.role() == Role::Site {
             let client = Client::new(kit).with_timeout(args.timeout);
