@@ -3,10 +3,14 @@
 //! Such a site must notice the failure, reach another node, and send part of its upload again. Nobody knows for certain
 //! which sites a node had, so every online site gets that time. Only the latest failure counts, and one that comes late
 //! counts as if it had come sooner, so a node that keeps failing holds a round for twice that time at most. A long time box
-//! has room for more: failures count in full until it is half as long again.
+//! has room for more: failures count in full until it is half as long again. A site that has trained is not hung, so for
+//! its sake they count until the round reaches its ten boxes.
 
 use std::time::Duration;
 
+use wardround_protocol::Work;
+
+use super::closing::{AtWork, ClosingRule, LONGEST_STRETCH};
 use super::context::SchedulerContext;
 
 impl SchedulerContext<'_> {
@@ -15,9 +19,14 @@ impl SchedulerContext<'_> {
         self.is_making_up_for_a_failure(Duration::ZERO, self.waits.open_cohort + self.waits.node_failure)
     }
 
-    /// Whether a failure has lengthened the time box, which with its grace usually ends at this age, beyond the present.
-    pub(super) fn keeps_box_open_after_a_failure(&self, usual_end: Duration) -> bool {
-        self.is_making_up_for_a_failure(usual_end, usual_end + self.waits.node_failure.max(usual_end / 2))
+    /// Whether a failure has put the round's deadline and its grace off beyond the present.
+    pub(super) fn keeps_box_open_after_a_failure(&self, rule: &ClosingRule, at_work: &[AtWork]) -> bool {
+        let (usual_end, lost) = (rule.due_at() + rule.grace(), self.waits.node_failure);
+        let mut latest = usual_end + lost.max(usual_end / 2);
+        if at_work.iter().any(|site| site.work >= Work::Trained) {
+            latest = latest.max((LONGEST_STRETCH * rule.time_box).saturating_sub(lost));
+        }
+        self.is_making_up_for_a_failure(usual_end, latest)
     }
 
     /// The lost time is counted from the failure, but from an age between `earliest` and `latest`.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use wardround_fixtures::CurrentStudy;
 use wardround_ledger::{Decision, Outcome};
-use wardround_protocol::{RoundLimits, Settings, Stage, Steering, Timing};
+use wardround_protocol::{RoundLimits, Settings, Stage, Steering, Timing, Work};
 
 use crate::late_sites::timed;
 use crate::rig::*;
@@ -98,6 +98,29 @@ fn a_site_gets_the_time_to_leave_each_of_five_nodes_that_fail_in_a_round() {
     // A site needs 44 s to notice a failure and to move.
     let decided = leader.within(Duration::from_secs(44), &rig);
     assert!(decided.is_none(), "{decided:?}");
+}
+
+#[test]
+fn a_site_that_has_trained_gets_the_time_to_leave_every_node_that_fails_within_ten_boxes() {
+    let mut rig = timed(Rig::new(), LONG_BOX);
+    let settings = Settings { inclusion_hundredths: 1, ..rig.ledger.study().unwrap().settings().clone() };
+    assert_eq!(rig.steer(Steering::Amend(settings)), Outcome::Done);
+    rig.play_until(Stage::Upload);
+    rig.accept(0..INVITED - 1);
+    let closes_at = |work, failures| {
+        let mut leader = Leader::new(0..INVITED);
+        leader.work = work;
+        for fails_at in (0..failures).map(|earlier| Duration::from_secs(600 + 70 * earlier)) {
+            if leader.within(fails_at - leader.now, &rig).is_some() {
+                return leader.now.as_secs();
+            }
+            leader.node_failed_at = Some(fails_at);
+        }
+        assert_eq!(leader.next(&rig).1, Decision::Close);
+        leader.now.as_secs()
+    };
+    assert_eq!([6, 30, 100].map(|it| closes_at(Work::Uploading, it)), [950 + 74, 2630 + 74, 6000]);
+    assert_eq!(closes_at(Work::Training, 100), 992, "a hung trainer gains nothing");
 }
 
 /// Three sites of twelve need 180 s for their transfers, and say so.

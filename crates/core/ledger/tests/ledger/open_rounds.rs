@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use wardround_fixtures::CurrentStudy;
 use wardround_ledger::{Decision, Outcome};
-use wardround_protocol::{Operation, RoundLimits, Settings, SiteMessage, Stage, Steering, wanted_holders};
+use wardround_protocol::{Operation, RoundLimits, SiteMessage, Stage, wanted_holders};
 use wardround_secagg::{chance_of_too_few_holders, default_colluders};
 
 use crate::late_sites::timed;
@@ -69,24 +69,4 @@ fn a_site_that_only_claims_many_records_does_not_hold_a_round_for_five_boxes() {
     rig.accept(0..QUORUM);
     let boxes = Leader::new(0..QUORUM + 1).next(&rig).0 / TIME_BOX.as_millis();
     assert!(boxes < 5, "known issue: claimed-records-stretch: the round lasted {boxes} boxes");
-}
-
-/// The last site has trained in time. Its node fails, and so does each next one before the site has sent its upload there.
-#[test]
-#[should_panic(expected = "known issue: punctual-site-left-out")]
-fn a_site_gets_the_time_to_leave_the_sixth_node_that_fails_in_a_round() {
-    let mut rig = timed(Rig::new(), Duration::from_secs(600));
-    // At the default `inclusion`, the last of so few sites would be worth a longer wait anyway.
-    let settings = Settings { inclusion_hundredths: 1, ..rig.ledger.study().unwrap().settings().clone() };
-    assert_eq!(rig.steer(Steering::Amend(settings)), Outcome::Done);
-    rig.play_until(Stage::Upload);
-    rig.accept(0..INVITED - 1);
-    let mut leader = Leader::new(0..INVITED);
-    for fails_at in [599, 670, 740, 810, 880, 950].map(Duration::from_secs) {
-        assert_eq!(leader.within(fails_at - leader.now, &rig), None);
-        leader.node_failed_at = Some(fails_at);
-    }
-    // A site needs 44 s to notice a failure and to move.
-    let decided = leader.within(Duration::from_secs(44), &rig);
-    assert!(decided.is_none(), "known issue: punctual-site-left-out: {decided:?}");
 }
