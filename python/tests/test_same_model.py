@@ -117,7 +117,7 @@ def sites_that_refuse_the_first_model(scripted: Scripted, sites: list[str]) -> s
     return refusing()
 
 
-@pytest.mark.parametrize(("sites", "quorum"), [(3, 3), (4, 4), (5, 4), (12, 8)])
+@pytest.mark.parametrize(("sites", "quorum"), [(3, 3), (4, 4), (5, 4), (6, 4), (7, 4), (12, 8)])
 def test_a_study_starts_from_the_last_version_of_one_that_was_stopped_in_mid_round(scripted, sites, quorum):
     begin_a_round_that_waits(scripted, sites, quorum)
     stop_and_wait(scripted)
@@ -139,7 +139,7 @@ def test_so_it_does_if_the_agents_were_ended_before_the_study(scripted, sites, q
 
 @known_issue("stop-blocks-next-study")
 def test_so_it_does_if_the_quorum_was_low(scripted):
-    begin_a_round_that_waits(scripted, 6, 4)
+    begin_a_round_that_waits(scripted, 8, 5)
     stop_and_wait(scripted)
     refusing = sites_that_refuse_the_first_model(scripted, scripted.sites)
     promise(not refusing, "the sites withdrew, although no sum was opened on that model")

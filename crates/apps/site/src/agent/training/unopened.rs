@@ -78,7 +78,7 @@ impl Unopened {
 }
 
 /// Whether a sum of `quorum` sites differs enough from any other that shares only the `unaware` ones with it. Every sum has at
-/// least three sites, so two that share one differ in four.
+/// least three sites, and so has every difference of one study's sums. So one that shares fewer has sites of its own too.
 fn hides_each_site(quorum: u32, unaware: u32) -> bool {
-    unaware <= 1 || quorum >= unaware + LEAST_DIFFERING_SITES
+    quorum.saturating_sub(unaware) + LEAST_DIFFERING_SITES.saturating_sub(unaware) >= LEAST_DIFFERING_SITES
 }
