@@ -1,13 +1,15 @@
-# A needed site that loses its state in two spoiled rounds needs an operator
+# With noise, a needed site that loses its state in two spoiled rounds needs an operator
 
-**This bug is open.**
+**This bug is open** for a study with differential privacy, and fixed for all others.
 
-**How it shows.** An independent review listed it from reading (K69). It is what remains of [an earlier fix](bug-suspect-without-state.md). Three honest sites are all required. A node's flipped bit spoils two rounds, and one site loses its state folder in each. It is then a suspect, and the study waits for `roster reinstate`.
+**How it showed.** An independent review listed it from reading (K69). It is what remained of [an earlier fix](bug-suspect-without-state.md). Three honest sites are all required. A node's flipped bit spoils two rounds, and one site loses its state folder in each. It was then a suspect, and the study waited for `roster reinstate`.
 
-**The cause.** That site sends just what a silent saboteur sends.
+**The cause.** That site sends just what a silent saboteur sends. Its debts lapse after some versions, but no version is saved without it.
 
-**What we tried.** We let a suspicion end five minutes after the last spoiled sum, and twice as late for each further debt. The ledger then invited the site again, and a study of three sites went on. But `audit verify` rejected its log, since it has its own rule that a site with two debts is never invited. The change was not finished, and is not in the code.
+**The fix.** A site is a suspect for five minutes after the last spoiled sum, and twice as long for each further debt. After that it is only suspended, so it is invited if the study cannot go on without it.
 
-**What is left to do.** The verifier needs the same rule from format 9 on, and the test must move its rig's wall clock. By calculation, a silent saboteur would then spoil about 15 rounds in six weeks. A study with differential privacy must still wait, because each such round spends every site's budget.
+**The cost.** A silent saboteur that the quorum needs spoils five rounds in the first hour, and by calculation about 15 in six weeks, where it used to spoil two. The study could not have gone on in that time.
 
-**The test.** `a_study_goes_on_with_a_needed_site_that_lost_its_state_in_two_spoiled_rounds` in [`inquest/open_bugs.rs`](../testing/dst/tests/inquest/open_bugs.rs).
+**What is left.** With noise, each spoiled round spends every site's budget, which no wait gives back. The nodes see the same of the honest site as of the saboteur, so any rule that invites the one lets the other spend that budget. Such a study still waits for an operator. So does one whose last spoiled sum was under release 0.4.0.
+
+**The tests.** `a_study_goes_on_with_a_needed_site_that_lost_its_state_in_two_spoiled_rounds` and the next test in [`inquest/silence.rs`](../testing/dst/tests/inquest/silence.rs) show the fix. `a_noised_study_goes_on_with_a_needed_site_that_lost_its_state_in_two_spoiled_rounds` in [`inquest/open_bugs.rs`](../testing/dst/tests/inquest/open_bugs.rs) is expected to fail.

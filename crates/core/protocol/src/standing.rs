@@ -17,7 +17,7 @@ pub enum Standing {
     BenchedForStrikes,
     /// The site owes one inquest a reply. It is invited only if the study cannot go on without it.
     Suspended,
-    /// The site owes two inquests or more a reply, and is not invited.
+    /// The site owes two inquests or more a reply, and is not invited. In a study without noise, that ends after a time.
     Suspect,
     /// The site's membership has ended.
     Expired,

@@ -10,7 +10,7 @@ use wardround_site::machine::Memory;
 
 use crate::cheats::spoil_with_one_away;
 use crate::plot::Trick;
-use crate::wraps::BEYOND_ITS_WORDS;
+use crate::wraps::{BEYOND_ITS_WORDS, steady, wrap};
 use crate::*;
 
 const THREE: &str = "invite = 3\nquorum = 3";
@@ -105,31 +105,28 @@ fn four_colluders_that_pass_an_error_along_cost_two_rounds_at_most() {
 /// Every site is honest. Each inquest is for a bit that flipped in a node.
 #[test]
 #[should_panic(expected = "known issue: state-lost-twice")]
-fn a_study_goes_on_with_a_needed_site_that_lost_its_state_in_two_spoiled_rounds() {
-    let mut alliance = Alliance::new(3, THREE);
+fn a_noised_study_goes_on_with_a_needed_site_that_lost_its_state_in_two_spoiled_rounds() {
+    let mut alliance = noised();
     alliance.save(1);
     for _ in 0..2 {
         alliance.flips = 1;
         until_inquest(&mut alliance);
         lose_state(&mut alliance, 0);
     }
-    alliance.run_for(Duration::from_secs(400));
+    alliance.run_with_the_wall_clock_for(Duration::from_secs(400));
     let standing = alliance.standing(0);
     assert!(alliance.version() > 1, "known issue: state-lost-twice: the study waits for a {standing:?}");
 }
 
 #[test]
 #[should_panic(expected = "known issue: reboot-before-a-wrap")]
-fn an_honest_site_that_reboots_before_an_honest_wrap_is_not_suspended() {
-    let study = format!("invite = 12\nquorum = 5\ncolluders = 1\n{ALL_NEIGHBOURS}");
-    let mut alliance = Alliance::with_model(12, &study, zeros(120_000));
-    alliance.counts_all = true;
-    alliance.save(3);
-    alliance.hospitals[0].spikes = BEYOND_ITS_WORDS;
-    until_inquest(&mut alliance);
-    alliance.hospitals[0].spikes = 1.0;
-    alliance.hospitals[1].reboot();
-    alliance.save(1);
+fn an_honest_site_that_reboots_before_each_of_two_honest_wraps_is_not_suspended() {
+    let mut alliance = steady(5);
+    for versions in [4, 1] {
+        wrap(&mut alliance, 1, BEYOND_ITS_WORDS);
+        alliance.hospitals[1].reboot();
+        alliance.save(versions);
+    }
     let suspended = alliance.suspended();
     assert!(suspended.is_empty(), "known issue: reboot-before-a-wrap: {suspended:?} sit out");
 }

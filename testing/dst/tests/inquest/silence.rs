@@ -79,6 +79,36 @@ fn a_study_that_needs_every_site_goes_on_with_one_that_lost_its_state() {
     assert_clean(&mut alliance);
 }
 
+/// Every site is honest. Each inquest is for a bit that flipped in a node.
+#[test]
+fn a_study_goes_on_with_a_needed_site_that_lost_its_state_in_two_spoiled_rounds() {
+    for (sites, quorum) in [(3, 3), (5, 4), (12, 12)] {
+        let mut alliance = Alliance::new(sites, &format!("invite = {sites}\nquorum = {quorum}"));
+        alliance.counts_all = true;
+        alliance.save(1);
+        for _ in 0..2 {
+            alliance.flips = 1;
+            until_inquest(&mut alliance);
+            lose_state(&mut alliance, 0);
+        }
+        alliance.steer(Steering::Pause { at_version: 2 });
+        alliance.run_with_the_wall_clock_for(Duration::from_secs(400));
+        assert_eq!(alliance.version(), 2, "with {sites} sites");
+        alliance.steer(Steering::Resume);
+        alliance.save(2);
+        assert_clean(&mut alliance);
+    }
+}
+
+#[test]
+fn a_silent_cheat_that_the_quorum_needs_is_asked_again_ever_more_rarely() {
+    let mut alliance = Alliance::new(4, "invite = 4\nquorum = 4\ncolluders = 1");
+    alliance.save(1);
+    alliance.plot = Plot::new([CHEAT], Garbage::Noise, Defence::Silence);
+    alliance.run_with_the_wall_clock_for(60 * LONG);
+    assert_eq!((alliance.rounds_lost(), alliance.standing(CHEAT)), (5, Standing::Suspect));
+}
+
 #[test]
 fn a_silent_cheat_that_the_quorum_needs_costs_two_rounds_and_then_waits_for_an_operator() {
     let mut alliance = Alliance::new(4, "invite = 4\nquorum = 4\ncolluders = 1");

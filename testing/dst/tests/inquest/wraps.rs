@@ -17,7 +17,7 @@ pub const BEYOND_ITS_WORDS: f32 = 300.0;
 const SITES: usize = 12;
 
 /// Every site is counted, and neighbours all the others.
-fn steady(quorum: usize) -> Alliance {
+pub fn steady(quorum: usize) -> Alliance {
     let study = format!("invite = {SITES}\nquorum = {quorum}\ncolluders = 1\n{ALL_NEIGHBOURS}");
     let mut alliance = Alliance::with_model(SITES, &study, wardround_fixtures::zeros(120_000));
     alliance.counts_all = true;
@@ -26,7 +26,7 @@ fn steady(quorum: usize) -> Alliance {
 }
 
 /// Runs until the inquest has just opened.
-fn wrap(alliance: &mut Alliance, spiky: usize, spikes: f32) {
+pub fn wrap(alliance: &mut Alliance, spiky: usize, spikes: f32) {
     alliance.hospitals[..spiky].iter_mut().for_each(|site| site.spikes = spikes);
     assert_eq!(until_inquest(alliance).len(), SITES);
     alliance.hospitals.iter_mut().for_each(|site| site.spikes = 1.0);
@@ -38,6 +38,13 @@ fn after_a_wrap(spiky: usize, spikes: f32) -> Alliance {
     let mut alliance = steady(5);
     wrap(&mut alliance, spiky, spikes);
     alliance
+}
+
+/// Costs a round, and saves four versions. From then on, a reboot before a wrap leaves a debt.
+fn use_up_pardons(alliance: &mut Alliance) {
+    wrap(alliance, 1, BEYOND_ITS_WORDS);
+    alliance.hospitals.iter_mut().for_each(|site| site.reboot());
+    alliance.save(4);
 }
 
 #[track_caller]
@@ -106,19 +113,47 @@ fn neither_a_sites_disk_nor_its_reply_shows_whether_its_values_fit() {
 }
 
 #[test]
-fn a_site_that_reboots_after_each_wrap_sits_out_two_versions_each_time() {
+fn honest_sites_that_reboot_before_an_honest_wrap_are_not_suspended() {
+    for rebooted in [1..2, 0..SITES] {
+        let mut alliance = after_a_wrap(1, BEYOND_ITS_WORDS);
+        alliance.hospitals[rebooted.clone()].iter_mut().for_each(|site| site.reboot());
+        alliance.save(1);
+        assert_eq!(alliance.count(|it| matches!(it, Event::Suspended { .. })), 0);
+        assert_eq!(alliance.count(|it| matches!(it, Event::Excused { .. })), rebooted.len());
+        assert_eq!((alliance.rounds_lost(), verdicts_on_nodes(&alliance)), (1, vec![false]));
+        assert_clean(&mut alliance);
+    }
+}
+
+/// The cheat's edges come only after its neighbour has been excused.
+#[test]
+fn a_site_that_was_excused_for_a_reboot_still_convicts_a_neighbour_of_a_false_edge() {
     let mut alliance = steady(5);
-    for _ in 0..2 {
+    alliance.plot = Plot::new([CHEAT], Garbage::Noise, Defence::FalseEdge);
+    until_inquest(&mut alliance);
+    alliance.hospitals.iter_mut().filter(|site| site.number != CHEAT).for_each(|site| site.reboot());
+    alliance.hospitals[CHEAT].away_through = u64::MAX;
+    alliance.run_until(|it| it.count(|it| matches!(it, Event::Excused { .. })) == SITES - 1);
+    alliance.hospitals[CHEAT].away_through = 0;
+    alliance.run_until(|it| !it.convicted().is_empty());
+    assert_eq!((alliance.convicted(), alliance.suspended()), (vec![CHEAT], vec![]));
+    assert_clean(&mut alliance);
+}
+
+#[test]
+fn a_site_that_reboots_after_each_wrap_sits_out_two_versions_from_the_second_time_on() {
+    let mut alliance = steady(5);
+    for at_first in [vec![], vec![1], vec![1]] {
         wrap(&mut alliance, 1, BEYOND_ITS_WORDS);
         alliance.hospitals[1].reboot();
         let suspended = [(); 2].map(|()| {
             alliance.save(1);
             alliance.suspended()
         });
-        assert_eq!(suspended, [vec![1], vec![]]);
+        assert_eq!(suspended, [at_first, vec![]]);
         alliance.save(2);
     }
-    assert_eq!((alliance.convicted(), verdicts_on_nodes(&alliance)), (vec![], vec![false; 2]));
+    assert_eq!((alliance.convicted(), verdicts_on_nodes(&alliance)), (vec![], vec![false; 3]));
     assert_clean(&mut alliance);
 }
 
@@ -127,12 +162,13 @@ fn a_site_that_reboots_after_each_wrap_sits_out_two_versions_each_time() {
 fn a_reboot_after_a_wrap_does_not_delay_a_study_that_needs_every_site() {
     for quorum in [SITES, SITES - 1] {
         let mut alliance = steady(quorum);
+        use_up_pardons(&mut alliance);
         wrap(&mut alliance, 1, BEYOND_ITS_WORDS);
         alliance.hospitals.iter_mut().take(2).for_each(|site| site.reboot());
         alliance.run_for(Duration::from_secs(4));
-        assert!(alliance.version() > 3, "with a quorum of {quorum}");
+        assert!(alliance.version() > 7, "with a quorum of {quorum}");
         alliance.save(1);
-        assert_eq!((alliance.rounds_lost(), alliance.suspended()), (1, vec![]));
+        assert_eq!((alliance.rounds_lost(), alliance.suspended()), (2, vec![]));
         assert_clean(&mut alliance);
     }
 }
@@ -140,6 +176,7 @@ fn a_reboot_after_a_wrap_does_not_delay_a_study_that_needs_every_site() {
 #[test]
 fn a_debt_for_a_wrap_makes_no_site_a_suspect() {
     let mut alliance = steady(SITES);
+    use_up_pardons(&mut alliance);
     wrap(&mut alliance, 1, BEYOND_ITS_WORDS);
     alliance.hospitals[1].reboot();
     alliance.flips = 1;
@@ -152,15 +189,40 @@ fn a_debt_for_a_wrap_makes_no_site_a_suspect() {
 }
 
 #[test]
-fn a_spoiler_that_pleads_a_reboot_or_keeps_silent_is_suspended() {
-    for (defence, after_two_versions) in [(Defence::OnlyEdges, vec![]), (Defence::Silence, vec![CHEAT])] {
-        let mut alliance = steady(5);
-        alliance.plot = Plot::new([CHEAT], Garbage::Noise, defence);
+fn a_spoiler_that_keeps_silent_is_suspended() {
+    let mut alliance = steady(5);
+    alliance.plot = Plot::new([CHEAT], Garbage::Noise, Defence::Silence);
+    for _ in 0..2 {
         alliance.save(1);
         assert_eq!((alliance.rounds_lost(), alliance.suspended()), (1, vec![CHEAT]));
-        assert_eq!(alliance.count(|it| matches!(it, Event::Suspended { .. })), 1);
-        alliance.save(1);
-        assert_eq!((alliance.rounds_lost(), alliance.suspended()), (1, after_two_versions));
-        assert_clean(&mut alliance);
     }
+    assert_eq!(alliance.count(|it| matches!(it, Event::Suspended { .. })), 1);
+    assert_clean(&mut alliance);
+}
+
+#[test]
+fn a_spoiler_that_pleads_a_reboot_is_suspended_within_two_lost_rounds() {
+    let mut alliance = steady(5);
+    alliance.plot = Plot::new([CHEAT], Garbage::Noise, Defence::OnlyEdges);
+    let seen = [1, 12].map(|versions| {
+        alliance.save(versions);
+        (alliance.rounds_lost(), alliance.suspended())
+    });
+    assert_eq!(seen, [(2, vec![CHEAT]), (2, vec![CHEAT])]);
+    assert_clean(&mut alliance);
+}
+
+#[test]
+fn so_is_one_that_spoils_only_rounds_whose_words_can_wrap() {
+    let mut alliance = steady(5);
+    for versions in [4, 1] {
+        alliance.plot = Plot::new([CHEAT], Garbage::Noise, Defence::OnlyEdges);
+        until_inquest(&mut alliance);
+        alliance.plot.garbage = Garbage::None;
+        alliance.save(versions);
+    }
+    assert_eq!((alliance.rounds_lost(), alliance.suspended()), (2, vec![CHEAT]));
+    alliance.save(1);
+    assert_eq!((alliance.rounds_lost(), alliance.suspended()), (2, vec![]));
+    assert_clean(&mut alliance);
 }

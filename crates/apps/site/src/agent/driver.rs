@@ -542,7 +542,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             match workers.prove(REPLY_VALUES, || job.run(&mut rand::rng())).await {
                 Ok(Replied { reply, no_answer }) => {
                     if let Some(why) = no_answer {
-                        error!(round, "the site cannot answer the inquest, and sits out for a while: {why}");
+                        error!(round, "the site cannot answer the inquest, and may sit out for a while: {why}");
                     }
                     let message = SiteMessage::Reply(reply);
                     let verdict = Route::new(&nodes).insist(|link| link.send(&message)).await?;

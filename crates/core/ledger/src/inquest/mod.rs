@@ -15,25 +15,29 @@ use wardround_protocol::{Charter, Conviction, Event};
 pub use self::examine::Examination;
 use self::record::Record;
 use crate::audit::Audit;
+use crate::format_8::Since9;
 use crate::{Finding, Inquiry, Outcome, Roster, Round};
 
 /// For how many versions a site's first suspension lasts if it never replies, as when it has lost its state. Each further
 /// one lasts twice as long, so the rounds that a silent cheat spoils grow only with the logarithm of the study's length.
 const FIRST_SUSPENSION_VERSIONS: u64 = 16;
 
-/// For how many versions a site sits out if it signs only its edges after a sum that may have wrapped. An honest site does so
-/// if it has rebooted. A cheat that does so gains few rounds, since each wrap keeps the words safe for longer.
+/// For how many versions a site sits out if it signs only its edges after a sum that may have wrapped, and has done so before.
+/// An honest site does so if it has rebooted. A cheat gains few rounds, since each wrap keeps the words safe for longer.
 const SUSPENSION_AFTER_WRAP_VERSIONS: u64 = 2;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Inquests {
-    /// The open inquests, by round. A site that owes a reply for two spoiled sums is not invited, and wraps are rare, so there
+    /// The open inquests, by round. A site that owes a reply for two spoiled sums is seldom invited, and wraps are rare, so there
     /// are few for each site.
     open: BTreeMap<u64, Record>,
     findings: usize,
     disputes: u64,
     /// How many suspensions for spoiled sums each site has sat out to their end.
     served: BTreeMap<Name, u32>,
+    /// For each site, the first inquest into a wrap in which it signed only its edges. It owes that one no answer. The next
+    /// rounds have words that cannot wrap, so a cheat that goes on is named in its second round.
+    pardons: Since9<BTreeMap<Name, u64>>,
 }
 
 impl Inquests {
@@ -175,7 +179,12 @@ impl Inquests {
                     audit.record(Event::Excused { round, site });
                 }
             }
-            self.disputes += u64::from(record.settle(audit));
+            if !audit.format.is_8() {
+                for site in record.debtors().filter(|site| record.has_lost_update(site)) {
+                    self.pardons.entry(site.clone()).or_insert(round);
+                }
+            }
+            self.disputes += u64::from(record.settle(|site| self.pardons.get(site) == Some(&round), audit));
             let is_awaited = record.debtors().next().is_some();
             if !is_awaited {
                 let node_at_fault = record.has_all_its_sites() && !record.may_have_wrapped;

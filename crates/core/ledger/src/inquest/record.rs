@@ -233,14 +233,17 @@ impl Record {
     }
 
     /// Works out who owes a reply, and returns whether there is a dispute.
-    pub fn settle(&mut self, audit: &mut Audit) -> bool {
-        let disputes = self.disputes();
+    pub fn settle(&mut self, is_pardoned: impl Fn(&Name) -> bool, audit: &mut Audit) -> bool {
+        let (round, disputes) = (self.question.round, self.disputes());
         for (&ring_index, respondent) in &mut self.respondents {
-            let owes = !respondent.has_answered || disputes.contains_key(&ring_index);
+            let site = self.dealt.cohort.members[ring_index].site();
+            let owes = !(respondent.has_answered || is_pardoned(site)) || disputes.contains_key(&ring_index);
             if respondent.owes && !owes {
                 respondent.suspended_at = None;
-                let site = self.dealt.cohort.members[ring_index].site().clone();
-                audit.record(Event::Answered { round: self.question.round, site });
+                audit.record(match respondent.has_answered {
+                    true => Event::Answered { round, site: site.clone() },
+                    false => Event::Excused { round, site: site.clone() },
+                });
             }
             respondent.owes = owes;
         }

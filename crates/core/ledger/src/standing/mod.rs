@@ -6,12 +6,15 @@
 mod rejected_sums;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::Name;
-use wardround_protocol::Standing;
+use wardround_identity::{Name, Time};
+use wardround_protocol::{Charter, Standing};
 
 use self::rejected_sums::RejectedSums;
+use crate::audit::Audit;
+use crate::format_8::Since9;
 use crate::import;
 use crate::inquest::Inquests;
 
@@ -19,11 +22,17 @@ use crate::inquest::Inquests;
 /// means little.
 pub(crate) const STRIKES_TO_BENCH: u32 = 2;
 
+/// How long after the last spoiled sum a site with two debts is a suspect. Each further debt doubles that, so a saboteur that
+/// the study needs spoils about 15 rounds in six weeks, during which the study could not have gone on anyway.
+const FIRST_SUSPICION: Duration = Duration::from_secs(300);
+
 /// What one study holds against its sites. Wherever a method takes a `step`, it is that of the newest version.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Suspicions {
     inquests: Inquests,
     rejected_sums: RejectedSums,
+    /// When a sum was last spoiled, or else when format 9 began. Without it, no suspicion ends with time.
+    last_spoiled_at: Since9<Option<Time>>,
 }
 
 impl Suspicions {
@@ -43,15 +52,15 @@ impl Suspicions {
     }
 
     pub(crate) fn import(implicated: import::Implicated) -> Self {
-        Self { inquests: Inquests::default(), rejected_sums: implicated.into() }
+        Self { rejected_sums: implicated.into(), ..Self::default() }
     }
 
     /// Gives the standing in this study of any site against which the roster has nothing.
-    pub(crate) fn judge(&self, step: u64) -> impl Fn(&Name) -> Standing {
+    pub(crate) fn judge(&self, step: u64, now: Time) -> impl Fn(&Name) -> Standing {
         let (suspended, debts, strikes) = (self.suspended(), self.debts(), self.strikes(step));
         let implicated: BTreeSet<_> = self.implicated(step).collect();
         move |name| {
-            if debts.get(name).is_some_and(|&count| count > 1) {
+            if debts.get(name).is_some_and(|&count| self.is_suspect(count, now)) {
                 Standing::Suspect
             } else if suspended.contains(name) {
                 Standing::Suspended
@@ -62,6 +71,21 @@ impl Suspicions {
             } else {
                 Standing::Clear
             }
+        }
+    }
+
+    /// A site that has lost its state can never pay its debts, so in the end it is only suspended again.
+    fn is_suspect(&self, debts: u32, now: Time) -> bool {
+        debts.checked_sub(2).is_some_and(|doublings| {
+            let lasts = FIRST_SUSPICION.saturating_mul(2u32.saturating_pow(doublings));
+            self.last_spoiled_at.is_none_or(|at| now.since(at) < lasts)
+        })
+    }
+
+    /// Starts the time for which sites are suspects. A study with noise has no such time, since each spoiled round spends budget.
+    pub(crate) fn restart_clock(&mut self, charter: &Charter, audit: &Audit) {
+        if charter.privacy.is_none() && !audit.format.is_8() {
+            *self.last_spoiled_at = Some(audit.at);
         }
     }
 

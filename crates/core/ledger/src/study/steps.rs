@@ -343,6 +343,9 @@ impl Study {
         self.between_rounds(shared.audit);
         if let Some(inquiry) = inquiry.filter(|_| !self.is_finished()) {
             let may_have_wrapped = reason == AbortReason::Recalibrate;
+            if !may_have_wrapped {
+                self.suspicions.restart_clock(&self.charter.body, shared.audit);
+            }
             self.suspicions.inquests_mut().open(ended, inquiry, may_have_wrapped, shared.audit);
         }
         self.after_round(shared)

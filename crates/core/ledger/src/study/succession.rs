@@ -39,6 +39,7 @@ impl Study {
     /// Gives each of the study's [`Since9`](crate::format_8::Since9) fields its value, from what format 8 has kept.
     pub(crate) fn begin_format_9(&mut self, shared: &mut Shared) {
         self.course.begin_format_9();
+        self.suspicions.restart_clock(&self.charter.body, shared.audit);
         let is_restored = self.opened_sums.restored_at().is_some();
         self.versions.begin_format_9(self.is_finished(), is_restored, shared.audit.at);
         if self.has_patience_run_out() && self.course.has_amendment() {

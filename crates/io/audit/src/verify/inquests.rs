@@ -1,14 +1,18 @@
-//! Inquests: only the counted sites of a spoiled sum are asked, and one that two have suspended is not invited.
+//! Inquests: only the counted sites of a spoiled sum are asked, and one that two have suspended is not invited for a time.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use wardround_identity::Name;
+use wardround_identity::{Name, Time};
 use wardround_legacy::audit as old;
+use wardround_protocol::release::Format;
 
 use super::flaw::{Flaw, ensure};
 
 const LEAST_SUSPENSION_VERSIONS: u64 = 16;
 const LEAST_SUSPENSION_AFTER_WRAP_VERSIONS: u64 = 2;
+/// It doubles with each debt after the second.
+const LEAST_SUSPICION: Duration = Duration::from_secs(300);
 
 #[derive(Default)]
 pub(super) struct Inquests {
@@ -17,6 +21,10 @@ pub(super) struct Inquests {
     /// The last round that was repeated because its sum may have wrapped. That counts as spoiled too.
     pub last_wrapped: Option<u64>,
     open: BTreeMap<u64, Inquest>,
+    /// When the last inquest into a sum that no wrap explains was opened.
+    last_spoiled_at: Time,
+    /// For each site, the one inquest into a wrap from which it was excused without sitting out.
+    pardons: BTreeMap<Name, u64>,
     /// The sites that owed an earlier release's inquest into sabotage an answer. The migration must excuse each of them.
     inherited_suspects: BTreeSet<Name>,
 }
@@ -38,12 +46,15 @@ enum Part {
 }
 
 impl Inquests {
-    pub fn open(&mut self, round: u64, convicted: &BTreeSet<Name>) -> Result<(), Flaw> {
+    pub fn open(&mut self, round: u64, at: Time, convicted: &BTreeSet<Name>) -> Result<(), Flaw> {
         let (_, counted) =
             self.just_spoiled.take_if(|(ended, _)| *ended == round).ok_or(Flaw::GroundlessInquest(round))?;
         let sites = (&counted - convicted).into_iter().map(|site| (site, Part::Asked)).collect();
         let (lacks_a_site, may_have_wrapped) =
             (!counted.is_disjoint(convicted), self.last_wrapped == Some(round));
+        if !may_have_wrapped {
+            self.last_spoiled_at = at;
+        }
         self.open.insert(round, Inquest { sites, lacks_a_site, may_have_wrapped });
         Ok(())
     }
@@ -60,8 +71,8 @@ impl Inquests {
         self.part(round, site).map(|part| *part = Part::Suspended(step))
     }
 
-    /// Ends a suspension that has run its course.
-    pub fn lapse(&mut self, round: u64, site: Name, step: u64) -> Result<(), Flaw> {
+    /// Ends a suspension that has run its course, or a site's first debt for a wrap.
+    pub fn lapse(&mut self, round: u64, site: Name, step: u64, format: Format) -> Result<(), Flaw> {
         if self.inherited_suspects.remove(&site) {
             return Ok(());
         }
@@ -71,6 +82,13 @@ impl Inquests {
             false => LEAST_SUSPENSION_VERSIONS,
         };
         let has_served = matches!(part, Part::Suspended(since) if step >= since + least);
+        if !has_served && self.open[&round].may_have_wrapped && !format.is_8() {
+            self.pardons.entry(site.clone()).or_insert(round);
+        }
+        // Such a site stays in the inquest, since a neighbour may still dispute its edges.
+        if self.pardons.get(&site) == Some(&round) {
+            return self.answer(round, site);
+        }
         ensure(has_served, Flaw::ExcusedEarly(site.clone()))?;
         self.open.get_mut(&round).into_iter().for_each(|inquest| inquest.dismiss(&site));
         Ok(())
@@ -93,11 +111,15 @@ impl Inquests {
     }
 
     /// A site that one inquest has suspended may be invited, because the study may not be able to do without it.
-    /// Inquests into sums that may have wrapped do not count.
-    pub fn may_invite(&self, site: &Name) -> Result<(), Flaw> {
+    /// Inquests into sums that may have wrapped do not count. `now` is `None` where no suspicion ends with time.
+    pub fn may_invite(&self, site: &Name, now: Option<Time>) -> Result<(), Flaw> {
         let owes = |inquest: &&Inquest| inquest.sites.get(site).is_some_and(|&part| part != Part::Answered);
         let debts = self.open.values().filter(|inquest| !inquest.may_have_wrapped).filter(owes).count();
-        ensure(debts < 2 && !self.inherited_suspects.contains(site), Flaw::StillOwes(site.clone()))
+        let is_suspect = (debts as u32).checked_sub(2).is_some_and(|doublings| {
+            let lasts = LEAST_SUSPICION.saturating_mul(2u32.saturating_pow(doublings));
+            now.is_none_or(|now| now.since(self.last_spoiled_at) < lasts)
+        });
+        ensure(!is_suspect && !self.inherited_suspects.contains(site), Flaw::StillOwes(site.clone()))
     }
 
     fn part(&mut self, round: u64, site: Name) -> Result<&mut Part, Flaw> {

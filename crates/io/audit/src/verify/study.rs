@@ -146,7 +146,9 @@ impl Study {
                 self.restore(version, from_version, hash, signature, root_key)?
             }
             Event::Invited { round, base_version, quorum, sites } => {
-                self.invite(round, base_version, quorum, sites, line.seq, roster)?
+                self.invite(round, base_version, quorum, sites.clone(), line.seq, roster)?;
+                let now = Some(line.at).filter(|_| self.charter.privacy.is_none() && !format.is_8());
+                sites.iter().try_for_each(|site| self.inquests.may_invite(site, now))?
             }
             Event::CohortFormed { round, context, .. } => self.round(round)?.form(context)?,
             Event::Accepted { round, site, weight, context, hash, signature } => {
@@ -279,8 +281,10 @@ impl Study {
                 tally.aborted += 1;
                 tally.in_aborted_rounds += self.close_round();
             }
-            Event::InquestOpened { round, .. } => self.inquests.open(round, &roster.convicted)?,
-            Event::Excused { round, site } => self.inquests.lapse(round, site, step_of(self.newest().0))?,
+            Event::InquestOpened { round, .. } => self.inquests.open(round, line.at, &roster.convicted)?,
+            Event::Excused { round, site } => {
+                self.inquests.lapse(round, site, step_of(self.newest().0), format)?
+            }
             Event::Answered { round, site } => self.inquests.answer(round, site)?,
             Event::Suspended { round, site } => {
                 self.inquests.suspend(round, site, step_of(self.newest().0))?
@@ -452,7 +456,6 @@ impl Study {
             return Err(Flaw::NotInStudy(outsider.clone()));
         }
         sites.iter().try_for_each(|site| roster.is_innocent(site))?;
-        sites.iter().try_for_each(|site| self.inquests.may_invite(site))?;
         self.inquests.just_spoiled = None;
         self.rounds.insert(round, seq);
         self.retries.begin_round();

@@ -267,8 +267,8 @@ pub fn standstill(status: &Status) -> Option<String> {
         _ if let Some(wait) = status.weights_wait() => format!("waiting. {wait}"),
         Stage::Ended if suspects > 0 && status.sites_online < quorum + suspects => format!(
             "between rounds; the next needs {quorum} sites online that are no suspects. A suspect is cleared by its \
-             answer to the inquest, or by `wardround roster reinstate` if it has lost its state. `wardround roster list` \
-             names them"
+             answer to the inquest, or by `wardround roster reinstate` if it has lost its state. A study without \
+             differential privacy also asks it again after a pause. `wardround roster list` names them"
         ),
         Stage::Ended if status.sites_online < quorum => {
             let whom = status.site_wait.as_ref().map(|wait| format!(", and waits for {}", wait.whom()));
