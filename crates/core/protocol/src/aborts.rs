@@ -15,7 +15,8 @@ pub struct Aborts {
     pub last_reason: AbortReason,
     /// How many sites withdrew from the last of those rounds, for each cause.
     pub withdrawals: BTreeMap<WithdrawalCause, u32>,
-    /// The sites that have let two or more of those rounds down, the worst first. Only operators and auditors are told.
+    /// The sites that have let two or more of those rounds down, the worst first. They are followed by those that have let
+    /// one down, and whose shares two rounds of the study have lacked. Only operators and auditors are told.
     #[serde(default)]
     pub failing: Vec<Name>,
 }

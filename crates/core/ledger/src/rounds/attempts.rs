@@ -13,6 +13,7 @@ use wardround_protocol::{AbortReason, Aborts, WithdrawalCause};
 
 use super::contested::Contested;
 use crate::Round;
+use crate::format_8::Since9;
 
 /// One failure may be chance.
 pub(crate) const MISSES_OF_A_FAILING_SITE: u32 = 2;
@@ -40,9 +41,15 @@ pub(crate) struct Attempts {
     /// How many were repeated because a fixed bound would have clipped too many sites.
     pub held_by_bound: u32,
     pub(super) contested: Option<Contested>,
+    /// For each site, how many rounds of the whole study failed for want of its shares. No decision depends on it.
+    withheld: Since9<BTreeMap<Name, u32>>,
 }
 
 impl Attempts {
+    pub(super) fn begin_next_version(&mut self) {
+        *self = Self { withheld: std::mem::take(&mut self.withheld), ..Self::default() };
+    }
+
     pub fn misses(&self, site: &Name) -> u32 {
         self.misses.get(site).copied().unwrap_or(0)
     }
@@ -62,7 +69,12 @@ impl Attempts {
     /// The rounds that have been aborted since the newest version, if any.
     pub fn summary(&self) -> Option<Aborts> {
         let Self { aborts, last_abort, withdrawals, misses, .. } = self;
-        let failing = self.failing(misses.keys()).into_iter().cloned().collect();
+        // A holder that costs one round of each version never has two misses.
+        let withholding = misses.keys().filter(|site| {
+            self.misses(site) < MISSES_OF_A_FAILING_SITE
+                && self.withheld.get(*site).is_some_and(|&rounds| rounds >= MISSES_OF_A_FAILING_SITE)
+        });
+        let failing = self.failing(misses.keys()).into_iter().chain(withholding).cloned().collect();
         Some(Aborts {
             rounds: *aborts,
             last_reason: (*last_abort)?,
@@ -129,6 +141,9 @@ impl Attempts {
         };
         for site in culprits {
             *self.misses.entry(site.clone()).or_default() += 1;
+            if matches!(reason, AbortReason::TooFewConfirmations | AbortReason::TooFewShares) {
+                *self.withheld.entry(site.clone()).or_default() += 1;
+            }
         }
     }
 }

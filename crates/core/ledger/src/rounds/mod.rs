@@ -165,7 +165,7 @@ impl Rounds {
 
     /// The study has a new newest version, on which no round has failed yet.
     pub fn forget_attempts(&mut self) {
-        self.attempts = Attempts::default();
+        self.attempts.begin_next_version();
     }
 
     /// Forgets the misses of every other site.

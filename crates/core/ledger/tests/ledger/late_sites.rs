@@ -164,6 +164,20 @@ fn an_outage_is_not_part_of_the_ten_boxes() {
     assert_eq!(leader.next(&rig).0, 2 * TIME_BOX.as_millis());
 }
 
+#[test]
+fn a_holder_that_costs_one_round_of_each_version_is_named_with_the_second() {
+    let mut rig = Rig::sized(3, 3);
+    let named = [(); 2].map(|()| {
+        rig.seal_with(0..3);
+        rig.send_confirmations(1..3).order(Decision::Abort(AbortReason::TooFewConfirmations));
+        let named = rig.ledger.study().unwrap().aborts().unwrap().failing;
+        rig.play_until(Stage::Unmask);
+        rig.play_until(Stage::Ended);
+        named
+    });
+    assert_eq!((rig.version(), named), (2, [vec![], vec![name(0)]]));
+}
+
 fn assert_ends_within_ten_boxes(rig: &Rig) {
     let decided = Leader::new(0..INVITED).within(11 * TIME_BOX, rig);
     assert!(decided.is_some(), "the round is still open after eleven boxes");
