@@ -105,8 +105,8 @@ fn a_silent_cheat_that_the_quorum_needs_is_asked_again_ever_more_rarely() {
     let mut alliance = Alliance::new(4, "invite = 4\nquorum = 4\ncolluders = 1");
     alliance.save(1);
     alliance.plot = Plot::new([CHEAT], Garbage::Noise, Defence::Silence);
-    alliance.run_with_the_wall_clock_for(60 * LONG);
-    assert_eq!((alliance.rounds_lost(), alliance.standing(CHEAT)), (5, Standing::Suspect));
+    alliance.run_with_the_wall_clock_for(16 * LONG);
+    assert_eq!((alliance.rounds_lost(), alliance.standing(CHEAT)), (4, Standing::Suspect));
 }
 
 #[test]

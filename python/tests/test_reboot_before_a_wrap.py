@@ -1,0 +1,32 @@
+"""A site that reboots between its upload and an honest wrap is counted in the next version."""
+
+import numpy as np
+import pytest
+
+from cluster import wait_for
+from scripted import SMALL_STEPS, error
+
+ONE_SITE_SPIKES = """
+if site == 0 and task.version == 3:
+    new["w"][:8] += 0.9
+    while not os.path.exists("notes/go") and not task.cancelled:
+        __import__("time").sleep(0.1)
+"""
+
+
+@pytest.mark.parametrize(("sites", "quorum"), [(3, 3), (5, 3), (12, 6)])
+def test_a_site_that_reboots_before_an_honest_wrap_does_not_sit_out(scripted, sites, quorum):
+    scripted.open(SMALL_STEPS + ONE_SITE_SPIKES, samples=[100 - 7 * site for site in range(sites)])
+    scripted.play(3, {"w": np.zeros(120_000, np.float32)}, quorum=quorum, expected_training_s=600)
+    before = len(scripted.audit("accepted"))
+    scripted.allow(1)
+    wait_for(lambda: len(scripted.audit("accepted")) == before + sites - 1, "the other uploads")
+    scripted.end("s1")
+    scripted.start_agents("s1")
+    scripted.write("notes/go", "")
+    wait_for(lambda: scripted.status()["version"] == 4 and scripted.audit("inquest_closed"), "the inquest")
+    assert [line["site"] for line in scripted.audit("excused")] == ["s1"]
+    scripted.advance(1)
+    assert error(scripted.step(5), scripted.mean_update(5)) < 1e-3
+    scripted.write("audit.jsonl", scripted.attempt("audit export --kit operator", check=True).stdout)
+    scripted.run("audit verify audit.jsonl --kit operator")
