@@ -182,3 +182,82 @@ fn lose_state(alliance: &mut Alliance, site: usize) {
     (site.stored, site.kept_upload) = (Memory::default(), None);
     site.reboot();
 }
+
+#[test]
+fn xp_pleader() {
+    for narrow_only in [false, true] {
+        let mut a = steady(5);
+        let mut lost = Vec::new();
+        a.plot = Plot::new([CHEAT], Garbage::Noise, Defence::OnlyEdges);
+        while a.version() < 33 {
+            a.plot.garbage = Garbage::Noise;
+            a.run_until(|it| {
+                it.ledger.cursor().stage == Stage::Keys || it.ledger.cursor().stage == Stage::Deal
+            });
+            if narrow_only {
+                until_inquest(&mut a);
+                a.plot.garbage = Garbage::None;
+                a.save(1 + (1 << lost.len()));
+            } else {
+                a.save(1);
+            }
+            if a.rounds_lost() > lost.len() {
+                lost.resize(a.rounds_lost(), a.version());
+            }
+        }
+        println!("XP pleader narrow_only={narrow_only} {lost:?}");
+    }
+}
+#[test]
+fn xp_hider() {
+    let mut a = small_with(ALL_NEIGHBOURS, [CHEAT], Garbage::Noise, Defence::FalseEdge);
+    for _ in 0..8 {
+        if a.standing(CHEAT) != Standing::Clear {
+            break;
+        }
+        spoil_with_one_away(&mut a, 1_000_000);
+        println!(
+            "XP hider lost {} version {} benched {}",
+            a.rounds_lost(),
+            a.version(),
+            (0..20).filter(|&s| a.standing(s) == Standing::BenchedForStrikes).count()
+        );
+    }
+}
+#[test]
+fn xp_forever() {
+    let mut a = Alliance::with_model(12, "invite = 12\nquorum = 4\ncolluders = 1", zeros(100));
+    a.counts_all = true;
+    a.save(1);
+    a.plot = Plot::new([CHEAT], Garbage::Noise, Defence::Silence);
+    until_inquest(&mut a);
+    lose_state(&mut a, 0);
+    let mut out = 0;
+    for _ in 0..120 {
+        a.save(1);
+        out += usize::from(a.suspended().contains(&0));
+    }
+    println!("XP forever lost {} honest out {out}", a.rounds_lost());
+}
+#[test]
+fn xp_holder() {
+    for (n, q) in [(3, 3), (4, 4), (5, 4), (12, 8)] {
+        let mut a = Alliance::with_model(n, &format!("invite = {n}\nquorum = {q}\n{PRIVACY}"), zeros(100));
+        a.counts_all = true;
+        a.plot = Plot::new([0], Garbage::None, Defence::Bluff);
+        a.plot.trick = Some(Trick::RefuseByGuess(Stage::Confirm));
+        for _ in 0..20 {
+            until_tossed(&mut a);
+            is_saved(&mut a);
+        }
+        println!("XP holder n={n} lost {}", a.rounds_lost());
+    }
+}
+#[test]
+fn xp_relay() {
+    for c in 1..=4 {
+        let mut a = small_with(ALL_NEIGHBOURS, 0..c, Garbage::Noise, Defence::Relay);
+        a.save(2);
+        println!("XP relay c={c} lost {} convicted {:?}", a.rounds_lost(), a.convicted());
+    }
+}
