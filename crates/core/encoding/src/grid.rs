@@ -229,9 +229,6 @@ impl Round<'_> {
             Some(span) => {
                 let error = span.error.lifted() / absence::excess_fall(self.cohort);
                 let (unit, peak) = ((error * per_error).min(coarsest), most.min(span.peak.lifted() / LIFT));
-                let k: f64 = std::env::var("X_PEAK").map_or(0.0, |it| it.parse().unwrap());
-                let peak =
-                    most.min(peak + k * self.bound * scale * self.cohort.heaviest_share() / root(extent.len));
                 // A whole number of bits leaves something over, which the two headrooms share.
                 let bits = self.width(peak * LIFT / unit).bits() as i32;
                 let spare = if bits < 64 { unit / self.finest_that_fits(peak, bits) } else { 1.0 };

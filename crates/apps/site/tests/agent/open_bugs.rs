@@ -34,14 +34,3 @@ async fn a_forged_invitation_from_an_aggregator_does_not_stop_the_site_at_the_ne
     let has_stopped = rig.path("evidence.json").exists();
     assert!(!has_stopped, "known issue: aggregator-holds-its-sites: it blames the coordinator");
 }
-
-#[tokio::test(start_paused = true)]
-async fn xp_frozen() {
-    for frozen in [vec![], vec![1], vec![2], vec![1, 2]] {
-        let (mut rig, aggregator) = behind_a_liar(Play::new(), Lie::DeniesReceipts).await;
-        for by in &frozen {
-            rig.state().nodes[(aggregator + by) % 3].paused = true;
-        }
-        println!("XP frozen {frozen:?} {:?}", rig.invite().await);
-    }
-}

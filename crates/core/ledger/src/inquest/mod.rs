@@ -173,13 +173,13 @@ impl Inquests {
                 } else {
                     FIRST_SUSPENSION_VERSIONS << served.min(32)
                 };
-                if version.saturating_sub(since) >= versions && std::env::var("X_FOREVER").is_err() {
+                if version.saturating_sub(since) >= versions {
                     record.dismiss(&site);
                     self.served.insert(site.clone(), served + u32::from(!record.may_have_wrapped));
                     audit.record(Event::Excused { round, site });
                 }
             }
-            if !audit.format.is_8() && std::env::var("X_OLD").is_err() {
+            if !audit.format.is_8() {
                 for site in record.debtors().filter(|site| record.has_lost_update(site)) {
                     self.pardons.entry(site.clone()).or_insert(round);
                 }

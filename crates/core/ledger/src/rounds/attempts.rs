@@ -107,8 +107,7 @@ impl Attempts {
         let (time_box, (boxes, least)) =
             (Duration::from_millis(ended.invitation.expected_training_ms), LONG_WAIT);
         // A round that has its quorum is given up without the least wait.
-        let least =
-            if accepted >= quorum || std::env::var("X_BOXES").is_ok() { Duration::ZERO } else { least };
+        let least = if accepted >= quorum { Duration::ZERO } else { least };
         if lacked_uploads && lasted >= time_box.saturating_mul(boxes).max(least) {
             ended.owing().for_each(|site| *self.overruns.entry(site.clone()).or_default() += 1);
         }

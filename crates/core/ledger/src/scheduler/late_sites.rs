@@ -55,7 +55,6 @@ impl SchedulerContext<'_> {
             self.liveness.since_node_failure.is_some_and(|since| since < age + self.waits.node_failure);
         let is_first_chance = late.iter().all(|site| self.study.rounds().attempts().overruns(site) == 0);
         let has_quorum = intake.accepted.len() >= round.quorum();
-        let has_quorum = has_quorum || std::env::var("X_BOXES").is_ok();
         (has_quorum || late.len() < intake.accepted.len())
             && !has_node_failed
             && self.alarm.has_reached(self.pace.round_age(), self.waits.site_failover)

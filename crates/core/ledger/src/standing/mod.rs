@@ -96,7 +96,7 @@ impl Suspicions {
 
     /// For each site, in how many recent inquests its answer rests on an edge that the other end has not confirmed.
     pub(crate) fn strikes(&self, step: u64) -> BTreeMap<&Name, u32> {
-        counts(self.inquests.struck(step).filter(|_| std::env::var("X_NOSTRIKES").is_err()))
+        counts(self.inquests.struck(step))
     }
 
     /// `--validate` has rejected the sum of these sites.

@@ -193,31 +193,3 @@ fn assert_noise(seen: &[Words], truth: &[Words]) {
         }
     }
 }
-
-#[test]
-fn xp_redeal() {
-    use crate::masks::{Mask, MaskSeed};
-    let r = Round::small();
-    let fresh = || MaskSeed::own(&CONTEXT, RingIndex(0), &curve25519_dalek::Scalar::from(77u32));
-    let mut extra = Masks::none(CONTEXT, RingIndex(0));
-    extra.insert(Mask::Own, fresh());
-    let mut replaced = r.masks(&CONTEXT, 0).only(|it| it != Mask::Own);
-    replaced.insert(Mask::Own, fresh());
-    let pad = applied(&extra.masker(&r.layout), r.sum([]));
-    let same = applied(&r.masks(&CONTEXT, 0).masker(&r.layout), r.update(20));
-    let added = applied(&extra.masker(&r.layout), same.clone());
-    let redealt = applied(&replaced.masker(&r.layout), r.update(20));
-    for (name, mut second, has_pad) in
-        [("same", same, false), ("added", added, true), ("redealt", redealt, true)]
-    {
-        if has_pad {
-            second[0].subtract(&pad[0]);
-        }
-        second[0].subtract(&r.upload(&CONTEXT, 0)[0]);
-        let shown = |w: &Words| w.to_signed().iter().filter(|&&v| v == 20000).count();
-        let a = shown(&second[0]);
-        second[0]
-            .add(&applied(&r.masks(&CONTEXT, 0).only(|it| it == Mask::Own).masker(&r.layout), r.sum([]))[0]);
-        println!("XP {name} {a} with old seed {}", shown(&second[0]));
-    }
-}

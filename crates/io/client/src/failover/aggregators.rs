@@ -31,15 +31,6 @@ impl<L: Link> Nodes<L> {
         loop {
             let site_events = self.site_events(poll, hold).await?;
             let node = self.learned().last_polled;
-            if std::env::var("X_CONFIRM").is_ok()
-                && node.is_some_and(|node| self.has_better_than(node))
-                && let Some(SiteEvent::Invited(told)) = site_events.events.first()
-                && let Some(news) = self.ask_replicas(Poll { hold_ms: 1000, ..poll }).await
-                && !matches!(news.events.first(), Some(SiteEvent::Invited(it)) if it.digest() == told.digest())
-            {
-                self.take_refuge();
-                continue;
-            }
             if !node.is_some_and(|node| self.has_better_than(node) && needs_a_replica(&site_events)) {
                 return Ok(site_events);
             }
