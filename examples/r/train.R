@@ -23,10 +23,13 @@ send <- function(..., floats = numeric()) {
   send_bytes(c(charToRaw(line), writeBin(as.double(floats), raw(), size = 4)))
 }
 
+# JSON is UTF-8, whatever this machine's locale is.
+from_json <- function(text) fromJSON(iconv(text, "UTF-8", "UTF-8"))
+
 # The tensors of a safetensors file, sorted by name. Each is a vector in row-major order.
 read_tensors <- function(file) {
   start <- 8 + readBin(file[1:4], "integer", endian = "little")
-  header <- fromJSON(rawToChar(file[9:start]))
+  header <- from_json(rawToChar(file[9:start]))
   header[["__metadata__"]] <- NULL
   lapply(header[sort(names(header), method = "radix")], function(tensor) {
     stopifnot(tensor$dtype == "F32")
@@ -39,7 +42,7 @@ read_tensors <- function(file) {
 next_task <- function(samples, last) {
   send(kind = "ready", samples = samples, round = if (is.null(last)) NA else last$round)
   repeat {
-    task <- fromJSON(readLines(agent, 1))
+    task <- from_json(readLines(agent, 1))
     if (task$kind == "finish") return(NULL)
     if (task$kind == "task") return(c(task, list(weights = read_tensors(readBin(agent, "raw", task$bytes)))))
   }

@@ -132,6 +132,21 @@ def test_the_example_in_r_takes_labels_of_0_and_1_as_it_does_logical_ones_and_re
         assert "one label for each score" in sent(labels).stderr
 
 
+@pytest.mark.parametrize("locale", ["C", "C.UTF-8"])
+def test_the_example_in_r_orders_and_freezes_tensors_alike_in_any_locale(locale):
+    functions = (ROOT / "examples/r/train.R").read_text().split("# The rest is")[0]
+    Path("train.R").write_text(f"""{functions}
+task <- NULL
+while (!is.null(task <- next_task(1, task))) submit(task, lapply(task$weights, function(w) 1.25 * w))
+""")
+    first = {"âge": 1, "biais": 2, "poids": 3, "gelé": 4}
+    study = {"name": "s", "rounds": 1, "invite": 3, "quorum": 3, "expected_training_s": 600}
+    study |= {"model": {name: np.float32([it]) for name, it in first.items()}, "frozen": ["gelé"]}
+    study |= {"max_samples": 1, "max_abs_update": 1}
+    saved = wardround.simulate(["env", f"LC_ALL={locale}", "Rscript", "train.R"], study, quiet=True).model
+    assert [saved[name][0] for name in first] == pytest.approx([1.25, 2.5, 3.75, 4])
+
+
 def test_an_infinite_loss_costs_the_example_in_r_only_that_figure():
     os.mkdir("r"), os.chdir("r")
     subprocess.run(command("init"), check=True)

@@ -1,5 +1,6 @@
 """A SCAFFOLD study of release 0.4.0 goes on while the sites upgrade their packages one by one."""
 
+import os
 from types import SimpleNamespace
 
 import numpy as np
@@ -14,15 +15,30 @@ class Pooled(dict):
     sites = 3
 
 
+def answer(folder, total=TOTAL, round=5):
+    sent, array = {}, {"shape": [5], "limit": 1e9}
+    task = SimpleNamespace(study="a", version=4, step=4, round=round, add=sent.update)
+    task._adds_up_ranks, task._rank, task._is_cut_short = False, 0, False
+    task.sums = {"control": array, "control_change": array}
+    task.pooled = None if total is None else Pooled(control=3 * total, control_change=np.zeros(5))
+    scaffold.correction(task, [1.0], samples=10, site=0, folder=folder)
+    return task, sent
+
+
 def next_total(folder):
     """What the sites get next, if only site 0 has upgraded and no gradient changes."""
-    sent, array = {}, {"shape": [5], "limit": 1e9}
-    task = SimpleNamespace(study="a", version=4, step=4, round=5, add=sent.update)
-    task._adds_up_ranks, task._rank = False, 0
-    task.sums = {"control": array, "control_change": array}
-    task.pooled = Pooled(control=3 * TOTAL, control_change=np.zeros(5))
-    scaffold.correction(task, [1.0], samples=10, site=0, folder=folder)
-    return TOTAL + sent["control_change"] + [0, 0, 0, 1, 1]
+    return TOTAL + answer(folder)[1]["control_change"] + [0, 0, 0, 1, 1]
+
+
+def test_trials_leave_a_running_studys_control_alone_and_a_site_that_lacks_it_says_so(tmp_path):
+    np.save(tmp_path / "control-4.npy", [10.0, 10, 4, 0, 0])
+    os.utime(tmp_path / "control-4.npy", (0, 0))
+    for round in range(10):
+        answer(tmp_path, total=None, round=round)
+    assert len(list(tmp_path.glob("control-*"))) == 3
+    assert not answer(tmp_path)[0]._is_cut_short
+    (tmp_path / "control-4.npy").unlink()
+    assert answer(tmp_path)[0]._is_cut_short
 
 
 def test_a_control_that_the_old_package_stored_is_used_and_kept_for_a_retry(tmp_path):

@@ -74,7 +74,9 @@ def correction(
         # Rank 0's control is the one that counts. Another rank needs its own only if it cannot read that.
         folder = Path(folder, f"rank-{task._rank}")
         old = _load(_path(folder, note), notes) if old is None else old
-    _store(new, _path(folder, new_note), keeping=_path(folder, note))
+    _store(new, _path(folder, new_note), keeping=_path(folder, note) if task.pooled else None)
+    # Its update is then unlike the one that it may have sent for this model before.
+    task._is_cut_short |= old is None and not task._rank
     change = np.zeros(length)
     if _has_a_site_left(task, total[notes:], Path(folder, "notes.f64")) or old is None:
         cause = f"{folder} lacks its control" if old is None else "a site has stayed away"
@@ -162,11 +164,16 @@ def _load(path: Path, length: int) -> Floats | None:
     return control if _checksum(control) == file[:32] else None
 
 
-def _store(control: Floats, path: Path, keeping: Path) -> None:
-    """It must be on the disk before it can be counted."""
+def _store(control: Floats, path: Path, keeping: Path | None) -> None:
+    """It must be on the disk before it can be counted.
+
+    A first version names no control to keep. It may be a trial beside a study that has two older ones here.
+    """
     path.parent.mkdir(0o700, parents=True, exist_ok=True)
-    for stale in {*path.parent.glob("control-*.f64"), *path.parent.glob("control-*.npy")}:
-        if stale.stem not in (keeping.stem, path.stem):
+    stored = [*path.parent.glob("control-*.f64"), *path.parent.glob("control-*.npy")]
+    kept = [keeping] if keeping else sorted(stored, key=os.path.getmtime)[:2]
+    for stale in stored:
+        if stale.stem not in [it.stem for it in (path, *kept)]:
             stale.unlink(missing_ok=True)
     _write(control, path)
 
