@@ -135,8 +135,7 @@ impl OpenedTerms {
     /// The sites whose own training may set their updates apart in the difference of the sum at this index and the `next`.
     /// `weights` are those of the earlier sum, by enrolment number.
     ///
-    /// Three such sites of like weights are taken to hide each other. A retry also passes over a site that is cut short both
-    /// times, or a study with one slow site would need the root after every sum that is too coarse.
+    /// Three such sites of like weights are taken to hide each other.
     pub fn worked_otherwise(
         &self,
         index: u32,
@@ -150,10 +149,7 @@ impl OpenedTerms {
         if !is_lopsided(differing().map(|(_, &weight)| weight)) {
             return BTreeSet::new();
         }
-        differing()
-            .map(|(&site, _)| site)
-            .filter(|&site| index < self.left || then.has_changed(next, site))
-            .collect()
+        differing().map(|(&site, _)| site).collect()
     }
 
     /// Adds the weighing of updates to the `rule` for these opened `sets`. `number` gives a site's number in the `history`.

@@ -31,14 +31,9 @@ impl Statement for WorkNote {
 impl OtherWork {
     /// Whether this site's update may differ between this sum and the `next`. With `None`, it says whether it may at best.
     pub fn may_differ(&self, next: Option<&Self>, site: u32) -> bool {
-        self.cut_short.contains(site) || self.has_changed(next, site)
-    }
-
-    /// Whether the site has noted something else for the `next` sum than for this one.
-    pub fn has_changed(&self, next: Option<&Self>, site: u32) -> bool {
-        next.is_some_and(|next| {
-            next.cut_short.contains(site) != self.cut_short.contains(site)
-                || next.other_tensors.get(&site) != self.other_tensors.get(&site)
-        })
+        let differs = |next: &Self| {
+            next.cut_short.contains(site) || next.other_tensors.get(&site) != self.other_tensors.get(&site)
+        };
+        self.cut_short.contains(site) || next.is_some_and(differs)
     }
 }

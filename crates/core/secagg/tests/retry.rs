@@ -349,3 +349,20 @@ fn how_often_the_search_misses_a_set_that_random_picks_find_in_repeated_steps() 
     }
     println!("{waits} studies wait, after {:?} each; these need not: {missed:?}", spent / waits);
 }
+
+/// The kept sites and those left out must each hide the heaviest, and both can only if they weigh exactly the same.
+#[test]
+#[should_panic(expected = "known issue: retry-search-misses")]
+fn the_search_finds_an_allowed_set_among_many_very_unequal_sites_whenever_one_exists() {
+    let left_out = [143, 1907, 622, 1381, 57, 990, 1764, 431, 1208, 815, 1593, 276];
+    let kept = [1850, 88, 709, 1466, 352, 1127, 1675, 204, 943, 561, 1319, 893];
+    let sites = left_out.into_iter().chain([2000; 3]).chain(kept).map(|more: u32| 15_000 + more);
+    let heaviest = 9 * sites.clone().take(12).sum::<u32>() - 1;
+    let weights = BTreeMap::from_iter((0..).zip(sites.chain([heaviest])));
+    let sum = Updates { is_repeated: true, ..Updates::new(weights.clone(), Some(1)) };
+    let sums = UpdateSums::new([OpenedUpdates::Known(sum)], false);
+    let rule = Rule::new([set(0..28)], set([])).after_saving(1).weighing(sums, weights.clone(), Some(0));
+    assert!(rule.allows(14..28) && !wardround_plan::is_lopsided(weights.into_values().skip(14)));
+    let found = rule.allowed_subsets((0..28).collect(), 14, 28).next();
+    assert!(found.is_some(), "known issue: retry-search-misses: it found no set");
+}

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Name, Time};
 use wardround_plan::{Clipping, Forecast};
 use wardround_protocol::release::Format;
-use wardround_protocol::{Charter, OpenedTerms, RetryWaiver, StepKind};
+use wardround_protocol::{Charter, OpenedSum, OpenedTerms, RetryWaiver, StepKind, capped};
 use wardround_secagg::retry::SiteSet;
 
 use self::gate::RefusedSum;
@@ -141,7 +141,7 @@ impl OpenedSums {
         let (origin, next) = if *self.last_step == StepKind::Postponed {
             (self.origin(), self.newest())
         } else {
-            (self.eras[self.newest()].last_sum(), self.end_era(learned.plan.clipping))
+            (self.next_origin(), self.end_era(learned.plan.clipping))
         };
         self.add_version(next, origin, format);
         if let Some(earlier) = self.eras[next].clipping {
@@ -280,6 +280,18 @@ impl OpenedSums {
         recorded.map_or_else(|| self.likely_origin_of(index), |(_, &it)| it)
     }
 
+    /// The origin of a version that is made from the last sum. A fall of the cap for a sum of zeros binds no later step.
+    fn next_origin(&self) -> Origin {
+        let (era, before) = (&self.eras[self.newest()], self.origin().weight_cap);
+        let origin = era.last_sum();
+        let has_fallen = capped(u32::MAX, origin.weight_cap) < capped(u32::MAX, before);
+        if has_fallen && !era.has_updates(origin.sum as usize) {
+            Origin { weight_cap: before, ..origin }
+        } else {
+            origin
+        }
+    }
+
     /// Format 8 recorded no origins, and took the last sum of the era before.
     fn likely_origin_of(&self, index: usize) -> Origin {
         self.era_number(index).checked_sub(1).map(|before| self.eras[before].last_sum()).unwrap_or_default()
@@ -303,6 +315,14 @@ impl OpenedSums {
 }
 
 impl Era {
+    /// Whether some site may have moved in the sum at this index.
+    fn has_updates(&self, sum: usize) -> bool {
+        let Some(&OpenedSum::Recorded { idle: Some(idle), .. }) = self.terms.sums.get(sum) else {
+            return true;
+        };
+        (idle as usize) < self.opened[sum].len()
+    }
+
     fn last_sum(&self) -> Origin {
         Origin { sum: self.opened.len().saturating_sub(1) as u32, weight_cap: self.weight_cap }
     }

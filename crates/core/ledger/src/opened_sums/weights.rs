@@ -124,7 +124,10 @@ impl OpenedSums {
     ///
     /// This only spares the round that [`Self::restore_cap`] would cost. Once it has been in vain, it is not tried again.
     pub fn return_cap(&mut self, weights: &[u32], charter: &Charter) -> bool {
-        let is_free = self.eras[self.newest()].opened.is_empty() && !*self.weights.has_tried_return;
+        // A study that keeps its sites may not count all of a cohort, and could not lower the cap again by itself.
+        let is_free = self.eras[self.newest()].opened.is_empty()
+            && !charter.keeps_its_sites()
+            && !*self.weights.has_tried_return;
         let earlier = self.cap_before_an_absence(weights, None, charter);
         let Some(earlier) = earlier.filter(|&cap| is_free && cap != self.weights.cap) else { return false };
         (self.weights.cap, *self.weights.has_tried_return) = (earlier, true);
@@ -145,9 +148,10 @@ impl OpenedSums {
     /// or gone since, and that site then sits out.
     pub fn restore_cap(&mut self, sum: &ReviewedSum, charter: &Charter, roster: &Roster) -> bool {
         let &ReviewedSum { weights: ref counted, idle, .. } = sum;
-        let (then, now, versions) = (self.origin().weight_cap, self.weights.cap, self.setbacks.len());
+        let (then, now, versions) = (self.origin().weight_cap, self.weight_cap(), self.setbacks.len());
         let weights = Vec::from_iter(counted.values().copied());
-        if !self.eras[self.newest()].opened.is_empty() {
+        let era = &self.eras[self.newest()];
+        if era.opened.len() > *era.scored as usize {
             return self.restore_cap_beside_opened_sums(then, sum, charter, roster);
         }
         let due = self
@@ -162,7 +166,7 @@ impl OpenedSums {
             }
             self.weights.sitting_out.extend(swinging);
         }
-        self.weights.cap = due;
+        (self.weights.cap, self.newest_era().weight_cap) = (due, due);
         if due == then {
             *self.weights.fell_at = versions;
         }
@@ -198,9 +202,9 @@ impl OpenedSums {
     ) -> bool {
         let (now, versions) = (self.weight_cap(), self.setbacks.len());
         let weights = Vec::from_iter(sum.weights.values().copied());
-        let sites = SiteSet::from_iter(sum.weights.keys().copied());
+        let (sites, era) = (SiteSet::from_iter(sum.weights.keys().copied()), &self.eras[self.newest()]);
         if *self.weights.fall_undone_at == Some(versions)
-            || self.eras[self.newest()].opened.contains(&sites)
+            || (0..era.opened.len()).any(|sum| era.opened[sum] == sites && era.has_updates(sum))
             || !charter.should_keep_cap(then, now, &weights, sum.idle)
         {
             return false;

@@ -11,7 +11,7 @@ use wardround_protocol::{
     Steering,
 };
 
-use crate::gate::{deal, flaw_in_the_log, long_study, lose_a_sum, saves};
+use crate::gate::{deal, flaw_in_the_log, long_study, lose_a_sum, saves, set_rounds};
 use crate::retries::{open_and_abort, restore, seals, wait};
 use crate::rig::*;
 
@@ -139,6 +139,48 @@ fn a_study_that_undoes_its_way_back_has_the_cap_of_the_version_that_it_returns_t
     restore(&mut rig, 1);
     assert!((0..2).any(|_| saves(&mut rig, &weights[..6], 0..6)));
     assert_eq!((cap(&rig), flaw_in_the_log(&mut rig)), (None, None));
+}
+
+/// Version 1 and the next step would differ only in the first site's weight.
+#[test]
+fn a_fall_for_a_sum_without_updates_does_not_outlast_that_sum() {
+    const WEIGHTS: [u32; 7] = [2, 1, 1, 1, 1, 1, 100];
+    for (is_scoring, is_lost) in [(true, false), (true, true), (false, false), (false, true)] {
+        let mut rig = long_study(7, 5, |charter| charter.scores_last = true);
+        assert!(saves(&mut rig, &WEIGHTS[..6], 0..6));
+        set_rounds(&mut rig, if is_scoring { 1 } else { 9 });
+        let usual = std::mem::take(&mut rig.update);
+        deal(&mut rig, &WEIGHTS);
+        rig.seal_with(0..6);
+        if is_scoring {
+            rig.play_until(Stage::Unmask);
+        } else {
+            assert!(rig.review().is_ok());
+        }
+        match (is_scoring, is_lost) {
+            (_, true) => _ = rig.order(Decision::Abort(AbortReason::TooFewShares)),
+            (true, false) => _ = rig.send_releases(0..7).order(Decision::Score(None)),
+            (false, false) => _ = rig.save_opened_sum(),
+        }
+        set_rounds(&mut rig, 99);
+        rig.update = usual;
+        assert!((0..3).any(|_| saves(&mut rig, &WEIGHTS[..6], 0..6)));
+        assert_eq!((cap(&rig), flaw_in_the_log(&mut rig)), (None, None), "{is_scoring}, {is_lost}");
+    }
+}
+
+/// The cap could not fall again without a waiver for all sites.
+#[test]
+fn with_named_sums_a_site_that_may_not_be_counted_does_not_bring_the_cap_back() {
+    let mut rig = long_study(7, 5, |charter| {
+        charter.sums = serde_json::from_str(r#"{"patients": {"limit": 1000.0, "shape": []}}"#).unwrap();
+    });
+    rig.proves = false;
+    caps_of(&mut rig, &[&JUST_BALANCED]);
+    rig.steer(Steering::AllowRetry(rig.waiver(&Vec::from_iter(0..7))));
+    assert_eq!(caps_of(&mut rig, &[&JUST_BALANCED[..6]]), [Some(2)]);
+    deal(&mut rig, &JUST_BALANCED);
+    assert_eq!(save(&mut rig, 0..6), Some(2));
 }
 
 /// Version 1 and the next step would differ only in the first site's weight.

@@ -127,45 +127,34 @@ fn a_retry_in_which_one_site_is_cut_short_stays_closed_until_that_site_finishes_
     assert!(saves(&mut rig, &WEIGHTS[..5], 0..5));
 }
 
-#[test]
-fn a_site_that_is_always_cut_short_does_not_hold_up_the_retry_of_a_lost_sum() {
-    let mut rig = at_version_1(5, 5, ClipNorm::Outliers);
-    assert!(opens_with_notes(&mut rig, 5, &[1], CUT_SHORT));
-    rig.order(Decision::Abort(AbortReason::TooFewShares));
-    assert!(opens_with_notes(&mut rig, 5, &[1], CUT_SHORT));
-}
-
+/// Even if it is cut short again, it may stop at another batch.
 #[test]
 fn a_site_that_was_cut_short_in_a_lost_sum_is_not_shown_by_the_retry() {
     for (sites, quorum) in [(3, 3), (5, 5), (12, 8)] {
-        let mut rig = at_version_1(sites, quorum, ClipNorm::Outliers);
-        assert!(opens_with_notes(&mut rig, sites, &[1], CUT_SHORT));
-        rig.order(Decision::Abort(AbortReason::TooFewShares));
-        assert!(
-            !opens_with_notes(&mut rig, sites, &[], CUT_SHORT),
-            "the sums differ by the rest of one update"
-        );
-        assert_eq!(wait(&rig, 0..sites as u32).is_some(), sites == quorum);
-        if sites == quorum {
-            rig.steer(Steering::AllowRetry(rig.waiver(&[1])));
+        for then in [&[][..], &[1]] {
+            let mut rig = at_version_1(sites, quorum, ClipNorm::Outliers);
+            assert!(opens_with_notes(&mut rig, sites, &[1], CUT_SHORT));
+            rig.order(Decision::Abort(AbortReason::TooFewShares));
+            assert!(!opens_with_notes(&mut rig, sites, then, CUT_SHORT));
+            assert_eq!(wait(&rig, 0..sites as u32).is_some(), sites == quorum);
+            if sites == quorum {
+                rig.steer(Steering::AllowRetry(rig.waiver(&[1])));
+            }
+            assert!(opens_with_notes(&mut rig, sites.min(9), then, CUT_SHORT));
+            assert_eq!(flaw_in_the_log(&mut rig), None);
         }
-        assert!(saves(&mut rig, &WEIGHTS[..sites], 0..sites.min(9)));
-        assert_eq!(flaw_in_the_log(&mut rig), None);
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue: one-site-trains-otherwise")]
-fn a_site_that_is_cut_short_in_a_lost_sum_and_in_its_retry_is_not_shown() {
-    let mut rig = at_version_1(5, 5, ClipNorm::Outliers);
-    assert!(opens_with_notes(&mut rig, 5, &[1], CUT_SHORT));
-    rig.order(Decision::Abort(AbortReason::TooFewShares));
-    rig.updates.insert(1, 2.0 * rig.update);
-    let is_opened = opens_with_notes(&mut rig, 5, &[1], CUT_SHORT);
-    assert!(
-        !is_opened,
-        "known issue: one-site-trains-otherwise: the sums differ by some of one site's batches"
-    );
+fn sites_that_all_train_until_their_time_is_up_retry_a_lost_sum_without_the_root() {
+    for sites in [3, 5, 12] {
+        let (mut rig, all) = (at_version_1(sites, sites, ClipNorm::Outliers), Vec::from_iter(0..sites));
+        assert!(opens_with_notes(&mut rig, sites, &all, CUT_SHORT));
+        rig.order(Decision::Abort(AbortReason::TooFewShares));
+        assert!(opens_with_notes(&mut rig, sites, &all, CUT_SHORT));
+        assert!(opens_with_notes(&mut upgraded_after_a_lost_sum(sites), sites, &all, CUT_SHORT));
+    }
 }
 
 #[test]
@@ -191,23 +180,20 @@ fn a_site_must_have_its_local_tensors_in_both_passes_or_in_neither() {
 #[test]
 fn a_sum_that_format_8_lost_takes_the_notes_of_its_first_retry() {
     for sites in [3, 5, 12] {
-        for was_cut_short in [true, false] {
-            let mut rig = upgraded_after_a_lost_sum(sites);
-            for _ in 0..2 {
-                assert!(opens_with_notes(&mut rig, sites, &[1], was_cut_short));
-                rig.order(Decision::Abort(AbortReason::TooFewShares));
-            }
-            assert!(!opens_with_notes(&mut rig, sites, &[1, 2], was_cut_short));
-            assert_eq!(flaw_in_the_log(&mut rig), None);
+        let mut rig = upgraded_after_a_lost_sum(sites);
+        for _ in 0..2 {
+            assert!(opens_with_notes(&mut rig, sites, &[1], !CUT_SHORT));
+            rig.order(Decision::Abort(AbortReason::TooFewShares));
         }
+        assert!(!opens_with_notes(&mut rig, sites, &[1, 2], !CUT_SHORT));
+        assert_eq!(flaw_in_the_log(&mut rig), None);
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue: one-site-trains-otherwise")]
 fn a_site_that_is_first_cut_short_after_the_upgrade_is_not_shown_by_the_retry() {
     let is_opened = opens_with_notes(&mut upgraded_after_a_lost_sum(5), 5, &[1], CUT_SHORT);
-    assert!(!is_opened, "known issue: one-site-trains-otherwise: the lost sum may have had the whole update");
+    assert!(!is_opened, "the lost sum may have had the whole update");
 }
 
 fn upgraded_after_a_lost_sum(sites: usize) -> Rig {
