@@ -1,6 +1,6 @@
 # While the cap on weights may not fall, an idle site can have every round aborted
 
-**This bug is open.**
+**This bug is open,** except where the least cap that the root has signed for is enough.
 
 **How it shows.** [An attack on the proven uploads](attacking-the-proven-uploads.md) found it. A hostile site proves an update of zeros, under a weight with which the cohort is just balanced, such as 80 beside six sites of 2.
 Each round is aborted, and nobody is named. The reason is `one_site_outweighs`, or `too_few_moved` if under three sites moved.
@@ -18,10 +18,16 @@ An independent review played five sites of which three were idle, under an hones
 
 Since [the gate](one-gate.md) counts idle sites, a site that moved in a lost sum and is idle in its retries also holds a study that has no sites to spare, whatever the weights.
 
+**The fix under `least_weight_cap`.** The cap used to fall to the third heaviest weight or not at all. If idle sites have kept a sum closed and the root has not signed for that cap, it now falls to the least one that the root has signed for, provided that this balances the sum.
+In the example, a least cap of 6 costs one round in place of ten of ten. Weights that are lopsided by themselves still wait for a permit, since `status` can name their heaviest site.
+
+**Why no fix is possible after an opened sum.** The nodes see the same if an honest light site is the idle one, so a retry must be safe in that case. Five light sites move then, and a reader may be one of them. Suppose that the retry counts `k` of the five, and the heavy site for `c`.
+The retry hides the heavy site only if `c < 18 (k - 1)`. Its difference from the opened sum has the other `6 - k` light sites, and hides it only if `80 - c < 18 (5 - k)`. Together those need `80 < 72`. So no set and no cap is safe, not even `c = 0`.
+
 **The way on.** The root signs a waiver for every site of the opened sum, or a permit for a lower cap. [The runbook](../docs/runbook.md#unequalweights) has both. A study that counts only three sites needs a fourth.
 
 **Why a proof by the heavy site would not do (K118).** It could prove that it moved, which would end the attack by that site. But the idle one may as well be a light site. The sum of 80 and five times 2 is then truly lopsided, and must stay closed.
 To find that site, every site would have to prove that it moved, which names the idle ones and so publishes their updates. A hostile site could also pass any such proof with a step of next to nothing. So the study can only wait, and [`status` now says why](bug-idle-wait-unexplained.md).
 
-**The tests.** `an_idle_site_cannot_hold_the_retry_of_an_opened_sum` and `an_idle_site_cannot_hold_a_study_that_has_a_least_cap` in [`heavy_sites.rs`](../crates/core/ledger/tests/ledger/heavy_sites.rs) have ten rounds of ten aborted.
-The two tests after them show that the root can end it, and that the heavy site's group may not sit out.
+**The tests.** `an_idle_site_cannot_hold_the_retry_of_an_opened_sum` in [`heavy_sites.rs`](../crates/core/ledger/tests/ledger/heavy_sites.rs) has ten rounds of ten aborted. `an_idle_site_cannot_hold_a_study_that_has_a_least_cap` now passes, and `test_one_sum.py` has that case on real processes.
+The two tests after them show that the root can end the wait, and that the heavy site's group may not sit out.

@@ -11,4 +11,5 @@ An independent test of [the work notes](bug-one-site-trains-otherwise.md) found 
 
 **The test** is `a_sum_that_format_8_lost_takes_the_notes_of_its_first_retry`, in [`other_training.rs`](../crates/core/ledger/tests/ledger/other_training.rs). It has 3, 5 and 12 unequal sites, and verifies the log too.
 
-**The cost.** The nodes cannot tell whether the site really trained otherwise in the lost sum. If it did, that one retry is opened all the same, as 0.4.0 would have opened it, and the two sums differ by a part of the site's update. Only the nodes and `--validate` see the lost sum. This belongs to [the open bug](bug-one-site-trains-otherwise.md), and `a_site_that_is_first_cut_short_after_the_upgrade_is_not_shown_by_the_retry` shows it.
+**The cost.** The nodes cannot tell whether the site had the same local tensors in the lost sum. If it had others, that one retry is opened all the same, as 0.4.0 would have opened it. Only the nodes and `--validate` see the lost sum.
+A site that is cut short [has since lost its exception in every retry](bug-one-site-trains-otherwise.md), with or without an upgrade, so this now matters only for local tensors.

@@ -7,7 +7,7 @@
 **The cause.** The gate took a site's update to be the same in both sums. The agent could know better, and did not tell it.
 
 **The fix.** The Python package tells the agent if the script has seen its time run out, and the agent knows whether it had the version's own local tensors. In either case the site sends a signed *work note* before it masks its update. The note is in no audit line.
-In a repeated step, a site's term does not cancel if it was cut short in either sum, or had its tensors in only one. The study then does without enough other sites to hide it, or `status` asks for a waiver that names just that site. An amended time box is covered, since it matters only where it cuts a site short.
+In a repeated step or a retry, a site's term does not cancel if it was cut short in either sum, or began the two with other local tensors. The study then does without enough other sites to hide it, or `status` asks for a waiver that names just that site. An amended time box is covered, since it matters only where it cuts a site short.
 A retry in which a site is newly cut short stays closed, and the study goes on once that site finishes in time.
 
 | Option | Why not |
@@ -25,11 +25,15 @@ To note every slow Flower client would make honest studies wait, and let three o
 
 **The tests** of the gate are in [`other_training.rs`](../crates/core/ledger/tests/ledger/other_training.rs), and in [`test_going_back.py`](../python/tests/test_going_back.py) on real processes.
 
-**The cost.** One small entry for each site that is cut short in a round. A small study with one or two such sites needs a waiver for them to repeat a step.
+**The cost.** One small entry for each site that is cut short in a round. A small study with one or two such sites needs a waiver for them to repeat a step, or to retry a sum that was opened and lost.
 
-**What is left.** The retry of a lost sum passes over a site that this sum had already cut short. Otherwise a study with one slow site would need the root after every sum that is too coarse, and the waiver would show the same. Only the nodes and `--validate` see the lost sum.
-Three or more such sites of like weights are taken to hide each other, though two may stop at the same batch twice. A trainer that does not use the Python package must set `cut_short` itself.
-`a_site_that_was_cut_short_in_a_lost_sum_is_not_shown_by_the_retry` shows the first case.
+**A retry gets no exception.** The first fix passed over a site that the lost sum had already cut short, so that a study with one slow site would not need the root. But the two sums then differ by a few of that site's batches, which says more about single patients than its whole update does.
+The exception is gone. A study with sites to spare leaves enough of them out by itself, and so does not wait. Nor does one in which at least three sites of like weights train until their time is up. `a_site_that_was_cut_short_in_a_lost_sum_is_not_shown_by_the_retry` and the next test have 3, 5 and 12 unequal sites.
+
+**Which local tensors (QH3).** The note on them was one bit, so "other tensors" in both sums counted as the same ones. A site that had missed the round before trained with older tensors, lost its state folder, and repeated the step with the first model's. It showed at a cosine of 0.9996.
+The note now says how many steps had led to the tensors. A version's number would not do, since a repeated step makes the same tensors under another. `test_a_site_that_had_older_local_tensors_and_then_none_is_not_shown_by_a_repeated_step` tests it.
+
+**What is left.** Three or more such sites of like weights are taken to hide each other, though two may stop at the same batch twice. A trainer that does not use the Python package must set `cut_short` itself.
 
 The guess about `time_left` can be wrong (the rest of QH2). The expected failures in `test_cut_short.py` show the first three of these cases.
 
@@ -39,5 +43,5 @@ The guess about `time_left` can be wrong (the rest of QH2). The expected failure
 - Only what the submitting process of rank 0 does with the time is seen.
 - The package of 0.4.0 notes nothing, even for `should_stop`, and the agent accepts it.
 
-The note on local tensors is one bit, and the gate takes "other tensors" in both sums for the same ones (QH3). A site that had missed the round before trained with older tensors, lost its state folder, and repeated the step with the first model's. It showed at a cosine of 0.9996.
-The note should name the file that was used, or hold a keyed hash of it. That changes a signed message, and has not been tried. `test_a_site_that_had_older_local_tensors_and_then_none_is_not_shown_by_a_repeated_step` shows it.
+**No rule on one training can be right.** Take two scripts that read the time once, divide it by three, train four batches and submit. One has only four batches, and the other has stopped at a third of its time. The package sees the same calls at the same moments, so it must miss the second or wrongly note the first.
+Only a comparison of the two attempts' updates can tell them apart. We [modelled that](bug-retry-shows-records.md#a-fingerprint-from-each-site), and it works only if every trainer repeats every bit.

@@ -20,6 +20,20 @@ It was not kept. The root's key would be needed after ordinary failures, to hide
 A masked fingerprint of each update would tell the nodes whether any had changed, and not whose. But a trainer that shuffles its records or has a time box never sends the same update twice, so this comes to the attempt above. The agent never sees the records, and cannot tell a new shuffle from a new record.
 So each cure that we know breaks the promise of progress, the one that no unmasked update is stored, or the one that no update enters another round.
 
+## A fingerprint from each site
+
+Each site could send a keyed hash of its update with its work note. The gate would keep a retry closed if only one or two sites' hashes had changed, and take three or more to hide each other. That stores no update, and lets trainers that all shuffle go on.
+[`bench/other_gates.py`](../bench/other_gates.py) models it with five sites that train a logistic regression twice, 50 times for each case. A trainer "on a GPU" repeats its update to a millionth. The numbers are cosines of the two sums' difference with what has changed.
+
+| Trainers | Nothing changes | A record is replaced | One is cut short | One is idle twice | Two are idle by turns |
+|---|---|---|---|---|---|
+| All repeat every bit | Opened | Closed | Closed | Opened | Closed |
+| One is on a GPU | **Closed for good** | Closed | Closed | **Closed for good** | **Opened, 1.0000** |
+| All are on GPUs | Opened | **Opened, 1.0000** | **Opened, 1.0000** | **The idle site is named** | **Opened, 1.0000** |
+| All shuffle | Opened | Opened, 0.49 | Opened, 0.82 | **The idle site is named** | **Opened, 0.97** |
+
+So it works only in the first row. It stops an honest study in the second, and adds a leak in the last two, where the one hash that stays the same is that of an update of zeros. We did not take it.
+
 Meanwhile, [differential privacy](../docs/privacy.md) bounds the leak.
 
 **The test.** `an_aborted_sum_is_not_opened_again_once_a_record_has_been_replaced` in [the ledger's `open_bugs.rs`](../crates/core/ledger/tests/ledger/open_bugs.rs).

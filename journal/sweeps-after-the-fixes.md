@@ -12,7 +12,7 @@ All of this ran in test builds, on five cores of a machine with a load of 50 to 
 | `1b1adc53`, with the first mend below | 2000102000 to 2000102299, and 100 from each of 402100, 1402200 and 1000402000 | 600 | 2000102065 |
 
 - **2000101150 was the simulation's mistake.** A study that had clipped a site went back, and asked for the waiver that names every site, as the runbook says. The simulated root did not sign. It now does, if the log shows a clipped version, and the same run then finishes.
-- **2000102065 is not mended.** A step of three sites fixed a bound. After going back, every other set exceeded it, and each round was repeated as `bounds_fixed`. We take it for [the wait for grown updates](bug-grown-updates-wait.md), which so also follows going back. The simulated root does not end that wait.
+- **2000102065 was mended later.** A step of three sites fixed a bound. After going back, every other set exceeded it, and each round was repeated as `bounds_fixed`. That is [the wait for grown updates](bug-grown-updates-wait.md), which so also follows going back. `status` now asks for the waiver that ends it, and the seed passes.
 
 | Code | `wardround sim --any` | Passed | Did not pass |
 |---|---|---|---|
@@ -34,7 +34,7 @@ Each line ran once at `c1c7f6c1`. The liveness searches, the three model checks,
 | Histories | Promise | Seed | Cause |
 |---|---|---|---|
 | 5 upgraded, 2 operated | The study goes on | 517, 1831 | [A stall in the product](bug-waived-sites-too-idle.md), which is fixed |
-| 2 operated | Named sums keep their sites | 740 | [An open leak](bug-kept-sites-of-another-sum.md), so this line still fails |
+| 2 operated | Named sums keep their sites | 740 | [A leak](bug-kept-sites-of-another-sum.md), which is fixed |
 | 2 operated, and 1 | The best version is right, and is kept | 983, 1271 | The checker counted a shown site among those of a pooled figure. Both seeds pass since it leaves those out |
 
 ## The runbook
