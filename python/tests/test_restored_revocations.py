@@ -46,6 +46,18 @@ def test_so_does_a_node(mishaps):
     run = mishaps.attempt("cluster restore backup --kit with-the-old-list --data refused")
     assert "node 3 was revoked after the backup" in run.stderr, "the thief is a replica again"
 
+    mishaps.run("cluster restore backup --kit node-1 --data data-1")
+    mishaps.forget_versions("operator")
+    for node in 1, 2:
+        mishaps.start_node(node)
+    mishaps.operate("cluster wait")
+    assert "revoked" in mishaps.attempt("model get --out taken --kit stolen --replica 1").stderr
+    assert [line["name"] for line in mishaps.audit("still_revoked")] == ["node-3"]
+    # The manual has the operator repeat it.
+    mishaps.operate("roster revoke 3 --role node")
+    mishaps.write("audit.jsonl", mishaps.attempt("audit export --kit operator", check=True).stdout)
+    mishaps.run("audit verify audit.jsonl --kit operator")
+
 
 def test_a_key_that_was_enrolled_and_revoked_after_the_backup_cannot_be_enrolled_again(mishaps):
     mishaps.start_nodes()

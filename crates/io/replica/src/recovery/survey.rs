@@ -86,7 +86,7 @@ impl Survey {
 
     /// Whether this node is one of a majority with empty folders, by which an operator chooses the logs that are left.
     pub fn follows_survivors(&self) -> bool {
-        let has_lost_most = |voters: &BTreeSet<NodeId>| self.lost_among(voters) > voters.len() / 2;
+        let has_lost_most = |voters| self.are_most_lost(voters);
         self.own.is_lost() && !self.is_new() && self.members().electorates.iter().any(has_lost_most)
     }
 
@@ -102,7 +102,7 @@ impl Survey {
         let voters = self.members().voters();
         let lost = self.lost_logs().chain([self.me]);
         let emptied = lost.filter(|node| self.follows_survivors() && voters.contains(node)).collect();
-        Losses { emptied, are_most: self.lost_among(&voters) > voters.len() / 2 }
+        Losses { emptied, are_most: self.are_most_lost(&voters) }
     }
 
     /// The voters with damaged logs, if this node is one of a majority whose logs are empty or only partly refilled. The
@@ -169,7 +169,14 @@ impl Survey {
     /// The exceptions are a new cluster, and empty folders on a majority, by which an operator chooses the logs that are left.
     fn may_take_the_best_log(&self, voters: &BTreeSet<NodeId>) -> bool {
         let lost = self.lost_among(voters);
-        lost == 0 || lost > voters.len() / 2 || self.is_new() || is_planted(Bug::LostLogCounts)
+        lost == 0 || self.are_most_lost(voters) || self.is_new() || is_planted(Bug::LostLogCounts)
+    }
+
+    /// A restore leaves all folders but one empty. Of two that is only half, which counts while no leader has added to the log.
+    fn are_most_lost(&self, voters: &BTreeSet<NodeId>) -> bool {
+        let lost = self.lost_among(voters);
+        let is_unled = self.last().max(self.own.position.last).is_some_and(|last| last.leader_id.term == 0);
+        lost > voters.len() / 2 || (voters.len() == 2 && lost == 1 && is_unled)
     }
 
     fn is_new(&self) -> bool {
@@ -245,6 +252,16 @@ mod tests {
             let mut survey = survey(voters, caught_up, doubtful);
             (2 + caught_up + doubtful..=voters).for_each(|peer| survey.note(peer, empty(voters)).unwrap());
             assert_eq!(survey.is_complete(), is_complete, "{voters}, {caught_up}, {doubtful}");
+        }
+    }
+
+    #[test]
+    fn one_of_two_voters_starts_beside_an_empty_folder_only_from_a_log_that_has_had_no_leader() {
+        for (term, is_complete) in [(0, true), (1, false)] {
+            let position = Position { term, last: Some(LogId::new_term_index(term, 5)) };
+            let mut survey = Survey::new(1, Answer { position, ..answer(5, 1..=2, false) }, None);
+            survey.note(2, Answer { position: Position::default(), ..answer(0, 1..=2, false) }).unwrap();
+            assert_eq!(survey.is_complete(), is_complete);
         }
     }
 

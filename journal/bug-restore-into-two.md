@@ -1,0 +1,13 @@
+# A restore into two replicas never started
+
+**Who found it.** We did, in a test for [revoked nodes](bug-restore-forgets-revocations.md).
+
+**How it showed.** After one replica of three has been revoked, the kits list two. That is just when a thief's damage calls for a restore. With those kits, the restored node said that the other had lost its log, and both waited.
+
+**The cause.** A restore fills one folder and leaves the others empty. The recovery gate took that for the operator's choice only if the empty folders were a majority, and one of two is none.
+
+**The fix.** One empty folder of two now counts the same, as long as no leader has added to the other's log. The kits' milestones still hold up an old copy of such a log, and a migrated folder still does not start alone.
+
+**The tests.** `test_so_does_a_node` in [`test_restored_revocations.py`](../python/tests/test_restored_revocations.py), which waited without end before the fix, and a test of the rule in [`survey.rs`](../crates/io/replica/src/recovery/survey.rs).
+
+**The cost.** None.
