@@ -10,7 +10,7 @@
 After a write has failed for lack of room, [the disk is tried out](../crates/io/disk/src/hidden_limits.rs) before its count is believed again. While the trial fails, it has no free bytes. So the rules for a full disk apply unchanged: the node gives up its reserve and steps aside, or the study pauses.
 A parent that cannot be opened is synced with `syncfs`.
 
-**Options that we dropped.** Reading the count of free inodes would warn sooner, but some network file systems report none while they work. Counting failed writes as sickness would have let the node come back every few seconds, since a node that has stepped aside writes little.
+**Options that we dropped.** Reading the count of free inodes would warn sooner, but some network file systems report none while they work. [A later fix](bug-inodes-used-up.md) reads any count but zero. Counting failed writes as sickness would have let the node come back every few seconds, since a node that has stepped aside writes little.
 
 **The cost.** While a disk refuses writes, a trial takes up to 128 MiB for a moment every ten seconds.
 

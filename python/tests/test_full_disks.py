@@ -12,7 +12,7 @@ import pytest
 import wardround
 from alliance import NODES
 from cluster import wait_for
-from mishaps import Mishaps, lose_memory
+from mishaps import TRAINER, Mishaps, lose_memory, within
 
 MIB = 2**20
 PARAMETERS = 1_200_000
@@ -312,3 +312,27 @@ def test_a_leader_that_can_create_no_file_steps_aside(mishaps):
     (mishaps.folder / "hold-a").unlink()
     mishaps.wait_for_version(goal)
     assert mishaps.status()["leader"] != leader
+
+
+@needs_small_disks
+def test_a_study_pauses_before_it_has_used_up_the_inodes(mishaps):
+    mount_disks(mishaps, 2000, "nr_inodes=80")
+    for store in "archive", "second":
+        (mishaps.folder / store).mkdir()
+    mishaps.node_options = "--archive archive --second-archive second"
+    mishaps.write("train.py", TRAINER.replace("    print(", "    time.sleep(0.3)\n    print("))
+    mishaps.begin()
+    mishaps.allow(200)
+
+    def has_a_node_stopped() -> bool:
+        return any(mishaps.has_exited(f"node-{node}") for node in NODES)
+
+    def paused_at() -> int | None:
+        status = mishaps.ask_afresh(1, "status")
+        return status and status["room_wait"] and status["version"]
+
+    version = wait_for(lambda: has_a_node_stopped() or paused_at(), "the pause")
+    assert not within(5, has_a_node_stopped)
+    mishaps.operate(f"cluster archive --before {version}")
+    mishaps.wait_for_version(version + 5)
+    assert not has_a_node_stopped()

@@ -39,9 +39,16 @@ pub trait Device: Debug + Send + Sync {
 
     fn free_bytes(&self, folder: &Path) -> io::Result<u64> {
         let stats = rustix::fs::statvfs(folder)?;
-        Ok(stats.f_bavail.saturating_mul(stats.f_frsize))
+        let bytes = stats.f_bavail.saturating_mul(stats.f_frsize);
+        // A file system that does not count its inodes reports none.
+        let has_few_inodes = (1..FEW_INODES).contains(&stats.f_favail);
+        Ok(if has_few_inodes { bytes.min(stats.f_favail * BYTES_PER_INODE) } else { bytes })
     }
 }
+
+/// A disk's last inodes count as its last gibibyte, so that whoever watches the free bytes stops before both run out.
+const FEW_INODES: u64 = 128;
+const BYTES_PER_INODE: u64 = (1 << 30) / FEW_INODES;
 
 /// The operating system's file system, as it is.
 #[derive(Debug)]
