@@ -174,3 +174,23 @@ def test_agents_that_run_through_a_restore_keep_the_addresses_that_they_have_lea
         mishaps.advance(1)
         mishaps.start_node(node)
         mishaps.operate("cluster wait")
+
+
+def test_a_backup_gives_up_on_a_silent_archive_and_can_be_restored(mishaps):
+    for store in "archive", "second":
+        (mishaps.folder / store).mkdir()
+    mishaps.node_options = "--archive archive --second-archive second"
+    mishaps.begin()
+    mishaps.advance(6)
+    mishaps.operate("cluster archive --before 5")
+    for name in [mishaps.versions()[version] for version in range(1, 5)]:
+        wait_for(lambda it=name: not list(mishaps.folder.glob(f"data-*/models/{it}")), "the nodes to drop it")
+        # Whoever opens a pipe waits for a writer.
+        (mishaps.folder / "archive" / f"{name}.safetensors").unlink()
+        os.mkfifo(mishaps.folder / "archive" / f"{name}.safetensors")
+    shutil.rmtree(mishaps.folder / "second")
+    run = mishaps.attempt("cluster backup backup --kit operator --replica 1 --timeout 20s")
+    assert "can be restored, but it lacks 4 of the archived versions" in run.stderr
+    assert run.stderr.count("is not in the backup") == 2, "it has waited for every version"
+    mishaps.restore()
+    assert mishaps.status()["version"] == 6
