@@ -939,7 +939,7 @@ components:
           type: object
           additionalProperties: {$ref: "#/components/schemas/Count"}
         failing:
-          description: The sites that have let two or more of those rounds down, the worst first. Only operators and auditors are told.
+          description: The sites that have let two or more of those rounds down, the worst first. They are followed by those that have let one down, and whose shares two rounds of the study have lacked. Only operators and auditors are told.
           type: array
           items: {$ref: "#/components/schemas/Name"}
     Sickness:

@@ -14,6 +14,9 @@
 
 **The cost** is one or two polls at a replica every five minutes for each such site. A site that misses a round for its own reasons also moves. An agent that can reach no replica no longer ends with its study.
 
+**What failed.** We had the site confirm each invitation from an aggregator with a replica. That passed the test for forged invitations. But one frozen replica then delayed the site's keys from 5 ms to 31 s, and two delayed them to 62 s, so an ordinary fault would cost punctual sites their rounds.
+A short limit on that wait would let a forgery through whenever a replica is slow. We undid it.
+
 **What is left.**
 
 - A forged invitation to a later version or round makes the site take the next true one for a changed history, and stop. Only a replica's signature on each invitation would end that, for which aggregators would need a key of their own.

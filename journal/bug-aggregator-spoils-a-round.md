@@ -6,6 +6,9 @@
 
 **The cause.** The replicas can check an aggregator's sum of values only once the masks are off. One that then shows nothing looks like a liar.
 
-**What a fix would take.** The replicas would need each upload, which is the work that aggregators are there to save. Nothing was built.
+**Why checking the sum first is no fix.** A site signs only a hash of its masked words, so a replica can check a row of the sum only by fetching that row of every upload. An aggregator needs to change one row. Replicas that fetch a share of the rows therefore catch it with just that chance: a tenth of the traffic catches one liar in ten.
+Only fetching all of it saves the round, and that is a cluster without aggregators. Sites could instead sign a hash that adds up as the words do, which would be a second commitment to the whole model in every round. That was not built.
+
+**Why one that shows nothing must be barred.** A liar can delete its files and restart, and then sends exactly what the honest one sends. Each time that such an aggregator is excused, a liar spoils one more round. Barring an honest one costs no round, since its sites upload to the replicas.
 
 **The tests.** `an_aggregator_that_changes_a_value_costs_no_round` and `an_honest_aggregator_that_restarts_in_a_spoiled_round_is_not_barred` in [`seeds/aggregators.rs`](../testing/dst/tests/seeds/aggregators.rs).

@@ -18,6 +18,9 @@ The same limit now ends a round that lacks its quorum, if most of its sites have
 - So does a round in which a node has failed, since that must cost no site its work, and one that follows an abort for lopsided weights. So does every round in format 6.
 - A site that nobody can replace gets twice the usual wait in the next attempt, and twice as long again each time that it has run the wait out. This cannot be avoided. Until the eleventh box, the leader sees the same of a hung site as of one that takes eleven boxes. A rule that always gives up on the first never saves a version with the second.
 
+**We tried the limit for every round that lacks its quorum.** That passed this bug's test. We then ran seven versions with boxes of 1 s on real processes, in three of which one required site took 14 s. With 3 and with 5 sites, the study lost three rounds and took 74 s, where it now loses none and takes 43 s.
+We undid it. If no other sites could make a round, an earlier abort brings no version sooner even when the site does hang, since the next round needs it too.
+
 **An independent review** read the new limit against slow sites, thin links and failed nodes, and ran no new case. A round that the limit ends counts as an overrun for each late site, so the next attempt that needs that site waits in full. It found no fault.
 
 **A second review** ran real processes with boxes of 0.3 s. A retry that needed a hung site ended after 3 s, and the next after 40 s, as described above. A slow site, two that were slow in turn, and a slow one that balanced the weights each cost one round and were then counted. It found no fault.

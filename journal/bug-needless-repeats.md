@@ -80,6 +80,9 @@ We did not do this after every wrap, since most wraps come from a rise. A tensor
 
 Both remedies cost every study eight bits or more, to save one round when a site first breaks. We took neither.
 
+We later tried room for just what the bound allows: the heaviest site's share of it, spread evenly over the tensor, times a factor. A factor of 1 left both repeats, and 2, 3 and 5 left none. An outlier with normal values needs about 5 if it is the heaviest site.
+At 5, `consortium_bits` took 24.98 bits in place of 22.98, so every twelve rounds would pay one more upload. A tensor that moves in every twentieth version then cost a `too_coarse` repeat each time, and an outlier with a few large values would still wrap. We undid it.
+
 An outlier could also scale itself down further, until it fits the words. We did not build that. Its factor would depend on the plan, so two sums on one model would differ by a multiple of that site's update alone.
 
 ## The consortium's last 0.05 bit

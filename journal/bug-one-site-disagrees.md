@@ -18,7 +18,7 @@ The trainer above now costs one opened sum, and `status` names it two rounds lat
 | Ignoring the word in a contested round | A patched agent can write any count, so it would never let the tensor be contested |
 
 **What is left.** If most sites hold a tensor back and one differs, nobody is named. We weighed two ways to find it on paper. Neighbours could send hashes of their copies, keyed by their shared seed. Or groups of sites could each send one more blinded copy.
-Either lets the coordinator, alone or with one colluder, test guesses at one site's tensor, and such a tensor has few values. A patched agent would also send true hashes beside a false copy. Only a proof about the copy would stop that.
+Either lets the coordinator, alone or with one colluder, test guesses at one site's tensor, and such a tensor has few values. In a model of the keyed hash, a few lines of Python recovered a tensor of 16 signs in 0.07 s, and one of 22 in 5 s. A patched agent would also send true hashes beside a false copy. Only a proof about the copy would stop that.
 
 **The tests** are in [`test_open_copies.py`](../python/tests/test_open_copies.py).
 

@@ -1,11 +1,23 @@
-# An honest site that reboots before an honest wrap is suspended
+# An honest site that reboots before each of two honest wraps is suspended
 
-**This bug is open.**
+**This bug is open** from a site's second such reboot in one study. The first is fixed.
 
-**How it shows.** An independent review listed it from reading (K81). One site's values overflow their words, which opens an inquest. Another has rebooted since its upload, and sits out two versions although nobody cheated. A study that needs it does not wait.
+**How it showed.** An independent review listed it from reading (K81). One site's values overflow their words, which opens an inquest. Another had rebooted since its upload, and sat out two versions although nobody cheated.
 
-**The cause.** An answer about a row that can wrap needs the update's high bits. They never reach the disk, because under a lying coordinator's plan they are nearly the whole update. So the site looks like a cheat that pleads a reboot.
+**The cause.** An answer about a row that can wrap needs the update's high bits, which never reach the disk. So the site signs only its edges, and looks like a cheat that pleads a reboot.
 
-**What a fix would take.** We weighed the two small fixes on paper, and took neither. Storing the high bits stores an unmasked update. Excusing a reboot lets a spoiler plead one in every round, which `a_spoiler_that_pleads_a_reboot_or_keeps_silent_is_suspended` forbids.
+**The fix.** From format 9 on, each site is excused the first time, and the audit log says so. We had thought that this would let a spoiler plead a reboot in every round. But the rounds after a wrap have words that cannot wrap, so the suspension covered only rounds in which that plea is of no use.
+A cheat is still suspended within the promised two lost rounds. An excused site stays in the inquest, so a neighbour that signs a false edge with it is still convicted.
 
-**The test.** `an_honest_site_that_reboots_before_an_honest_wrap_is_not_suspended` in [`inquest/open_bugs.rs`](../testing/dst/tests/inquest/open_bugs.rs).
+**The cost.** A cheat that spoils one round, pleads a reboot and never cheats again is now logged as excused, and not as suspended. We played one cheat among twelve sites for 30 versions. It pleads a reboot at every inquest.
+
+| The cheat spoils | Rounds lost before | Now |
+|---|--:|--:|
+| Every round that counts it | 5 | 4, of which the first two come in a row |
+| Only rounds whose words can wrap | 5 | 5 |
+
+**Why the second time stays.** The nodes see the same of that site as of a cheat that has spoiled two rounds, and such a cheat must be suspended. So only the site could end it, by answering.
+Storing the high bits of only the values that wrapped would let the file's size and the time of the upload tell on the update. Storing all of them would, at the consortium's safe widths, add up to 13 bits to the 23 that each site writes for each value in every round. We did not build that.
+
+**The tests.** `honest_sites_that_reboot_before_an_honest_wrap_are_not_suspended` in [`inquest/wraps.rs`](../testing/dst/tests/inquest/wraps.rs) shows the fix, and [`test_reboot_before_a_wrap.py`](../python/tests/test_reboot_before_a_wrap.py) does so on real processes with 3, 5 and 12 unequal sites.
+`an_honest_site_that_reboots_before_each_of_two_honest_wraps_is_not_suspended` in [`inquest/open_bugs.rs`](../testing/dst/tests/inquest/open_bugs.rs) is expected to fail.

@@ -6,6 +6,16 @@
 
 **The cause.** Only both ends of an edge together can show which one lied. Silence looks like a lost state folder, so [its debt lapses](blame.md#silence).
 
-**What a fix would take.** Sites could sign their edges with every upload, at about thirty times the work. That was not built.
+**What we tried.** We let no debt lapse, and played 120 versions with twelve sites. One is a silent cheat, and an honest one loses its state in the first spoiled round.
+
+| Debts | Rounds that the cheat spoils | Versions after which the honest site is suspended |
+|---|--:|--:|
+| Lapse, as now | 4 | 15 |
+| Never lapse | 1 | 120 |
+
+We undid it. Both sites send nothing to the inquest, so any rule treats them alike, and the promise that no silent site is shut out for good lets both return.
+
+**Why the hider cannot be named.** Take a second run in which the cheat is honest, and the absent neighbour has added the same error. The edge's commitment hides its mask, so the nodes see the same in both. A rule that suspends the cheat in the first run suspends an honest site that has answered in the second, and with it every neighbour of every absent site.
+Only more evidence would help. Sites could sign their edges with every upload, at about thirty times the work. That was not built.
 
 **The tests.** `a_spoiler_that_hides_behind_an_absent_neighbour_is_convicted_or_suspended` and `a_spoiler_that_keeps_silent_does_not_return_to_spoil_another_round` in [`inquest/open_bugs.rs`](../testing/dst/tests/inquest/open_bugs.rs). The review also lists a cheat that hides behind an honest wrap in another row. That round is lost anyway, and the case has no test here.

@@ -110,6 +110,26 @@ fn an_inquest_may_follow_a_wrap_and_then_blames_no_node() {
 }
 
 #[test]
+fn a_site_is_excused_without_sitting_out_from_only_one_inquest_into_a_wrap() {
+    let flaw = |excused: [&str; 2]| {
+        let mut case = Case::new();
+        for (round, site) in (2..).zip(excused) {
+            case = case.ending(Some(AbortReason::Recalibrate));
+            *case.story.event(&format!("{round} save")) =
+                Event::Recalibrated { round, cause: RepeatCause::Wrapped };
+            case = case.then([
+                Event::Aborted { round, reason: AbortReason::Recalibrate },
+                opened(round),
+                Event::Excused { round, site: name(site) },
+            ]);
+        }
+        case.flaw()
+    };
+    assert_eq!(flaw(["a", "b"]), None);
+    assert_eq!(flaw(["a", "a"]), Some(Flaw::ExcusedEarly(name("a"))));
+}
+
+#[test]
 fn a_site_that_owes_two_inquests_is_invited_only_once_it_has_answered_or_was_reinstated() {
     assert_eq!(with_one_silent().flaw(), None);
     let twice = || with_one_silent().ending(Some(AbortReason::Garbage)).then([opened(2)]);
