@@ -50,11 +50,15 @@ def baselines(figures: list[Figure], *, believes_every_rise: bool = False) -> Sc
             last = figures[measured[-1]]
             for other in (figures[at] for at in reversed(measured) if at + 2 >= measured[-1]):
                 last = other if 2 * abs(other.value - new.value) < abs(last.value - new.value) else last
-            most = last.value * (1 if believes_every_rise else max(1, last.records / new.records))
-            is_believed = len(new.sites) <= len(last.sites) and new.value > most
+            share = last.records / new.records
+            if len(new.sites) > len(last.sites):
+                is_believed = share < 1 and new.value < last.value * share
+            else:
+                is_believed = new.value > last.value * (1 if believes_every_rise else max(1, share))
             floor = max((best.score + new.value - figures[at].value for at in same), default=-np.inf)
-            new.score = max(floor, last.score_of(new.value) if is_believed else last.score)
-            if not any(it.is_measured for it in earlier[-6:]):
+            new.score = max(floor, best.score, last.score_of(new.value) if is_believed else last.score)
+            is_a_sample = len(new.sites) == len(best.sites) >= max(len(it.sites) for it in earlier[-6:])
+            if is_a_sample or not any(it.is_measured for it in earlier[-6:]):
                 score = max(floor, best.score_of(new.value))
             elif same and len(new.sites) > len(best.sites) and new.score == best.score:
                 score = best.score - 1e-12

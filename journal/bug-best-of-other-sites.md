@@ -17,7 +17,7 @@ It needed two more corrections (QE1 and QE2, and then QH1), and ended with six p
 
 - After going back, the scale of a steep first round gave a worse version a large gain.
 - If the sites changed while the study went back, their jump was never taken out (ZC2).
-- One spike just before a site returned held the best version back for good (ZC3).
+- One spike just before a site returned held the best version back for good (ZC3), and so did one before a site joined (ZC15).
 - If the first two rounds lacked different sites, the untrained model stayed the best.
 - [Undoing a way back forgot the best version](bug-undone-return-forgets-the-best.md), and [so did the upgrade](bug-upgrade-forgets-the-best.md).
 
@@ -41,7 +41,7 @@ The table has the mean by which the chosen version's loss over all sites exceeds
 ## The fix
 
 [The rule](../crates/core/protocol/src/charter/panel.rs) now keeps only the list of figures and of ways back, and works out each score from the figures of the version's ancestors. It measures progress between figures of the same sites, and a set's first figure is only its baseline. [The manual](../docs/choosing-a-model.md#keep-the-best-version) has the details.
-A loss that rises as sites leave is no longer always believed. It is put down to those sites if the remaining ones' losses add up to no more than all sites' did before, which is the most that a leaving can explain.
+A loss that rises as sites leave is no longer always believed. It is put down to those sites if the remaining ones' losses add up to no more than all sites' did before, which is the most that a leaving can explain. The same limit holds for a loss that falls as sites join.
 
 [`bench/best_version.py`](../bench/best_version.py) draws 400 studies of 40 rounds with a patience of 5 for each row. The numbers mean the same as above.
 
@@ -56,10 +56,10 @@ A loss that rises as sites leave is no longer always believed. It is put down to
 | Each drops out of 25% | 48 | 14 | 3.1 | 3.1 | 5.1 |
 | Twelve sites, and 10% | 29 | 6.0 | 3.3 | 3.2 | 1.4 |
 | Twelve sites, and 25% | 46 | 35 | 19 | 19 | 4.7 |
-| Three are invited at random | 53 | 53 | 22 | 16 | 7.3 |
+| Three are invited at random | 53 | 53 | 14 | 12 | 7.3 |
 | 300 of 400 are invited | 4.5 | 4.5 | 4.3 | 4.3 | 2.5 |
 
-In studies of 15 rounds that never stop improving, the chosen rule also beat or matched both earlier ones, except with a spoiled model, and with three sites at random (27 against 21).
+In studies of 15 rounds that never stop improving, the chosen rule also beat or matched both earlier ones, except with a spoiled model. It first lost with three sites at random (27 against 21), since a sample that recurred by chance made baselines of the next six. Samples of one size can therefore always win as they are, which gave 19.
 
 **What failed.** The regression fits a level for each site and a smooth curve of training. It is the best rule for samples, but it takes a spoiled model for a change of sites, and then delivers a model that is far worse. It would also need every replica and auditor to solve the same equations bit for bit.
 

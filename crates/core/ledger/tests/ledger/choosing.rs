@@ -220,6 +220,21 @@ fn a_spike_just_before_the_sites_change_does_not_hold_the_best_version_back() {
 }
 
 #[test]
+fn a_gain_that_no_newcomer_could_explain_ends_a_long_spike() {
+    let spike = [(4, 0.69), (4, 1.4), (4, 1.5), (4, 1.4), (4, 1.5), (5, 0.55), (5, 0.5)];
+    assert_eq!(best(&after_figures(None, &spike)), 6);
+}
+
+#[test]
+fn a_sample_that_recurs_by_chance_does_not_hold_the_best_version_back() {
+    let mut rig = after_figures(None, &[]);
+    for (first, figure) in [(0, 0.9), (0, 0.8), (1, 0.7), (2, 0.6), (3, 0.5)] {
+        report_from(&mut rig, first..first + 4, figure);
+    }
+    assert_eq!(best(&rig), 4);
+}
+
+#[test]
 fn a_site_that_is_dropped_while_the_study_goes_back_does_not_choose_the_best_version() {
     let mut rig = after_figures(None, &[(7, 3.0), (7, 2.9), (7, 2.95), (7, 3.0)]);
     restore(&mut rig, 2);

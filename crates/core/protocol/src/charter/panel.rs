@@ -150,9 +150,13 @@ impl Panel {
             let worse = |one: Scale, other: &Scale| {
                 if rule.gain(one.score_of(value), other.score_of(value)) < 0.0 { one } else { *other }
             };
-            let baseline = floors.iter().fold(self.baseline(new, age, rule.mode), worse);
+            let as_the_best = Scale { figure: value, score: best.own_score() };
+            let baseline = floors.iter().fold(worse(self.baseline(new, age, rule.mode), &as_the_best), worse);
             let has_returned = !floors.is_empty() && sites.count > best.sites.count;
-            let ranked_by = if !self.ancestors().take(Self::MOST_BASELINES).any(|it| it.is_measured) {
+            let recent = || self.ancestors().take(Self::MOST_BASELINES);
+            let is_a_sample =
+                sites.count == best.sites.count && recent().all(|it| it.sites.count <= sites.count);
+            let ranked_by = if is_a_sample || !recent().any(|it| it.is_measured) {
                 Some(best.scale)
             } else {
                 // The model was still improving when the missing sites came back, so it wins the tie.
@@ -175,7 +179,7 @@ impl Panel {
         let recent = measured().take_while(|it| newest.version - it.version <= Self::LONGEST_SPIKE);
         let last = recent
             .fold(newest, |nearest, it| if 2.0 * distance(it) < distance(nearest) { it } else { nearest });
-        if new.may_be_as_good_as(last, mode) {
+        if new.may_equal(last, mode) {
             Scale { figure: new.value, score: last.own_score() }
         } else {
             last.scale
@@ -201,19 +205,21 @@ impl Figure {
         self.scale.score_of(self.value)
     }
 
-    /// Whether the change of sites alone can explain what this figure has lost since the `last`.
+    /// Whether the change of sites alone can explain how this figure differs from the `last`.
     ///
-    /// A spoiled model can be the very reason why a site fails. Even if the model was perfect at the sites that have left, the
-    /// others' errors add up to no more than all sites' did before. A site that joins can bring any figure.
-    fn may_be_as_good_as(&self, last: &Self, mode: Mode) -> bool {
+    /// Errors are not negative, so more sites' errors add up to at least as much as fewer sites' do. What breaks that is the
+    /// model's doing, as when a spoiled model is the very reason why a site fails.
+    fn may_equal(&self, last: &Self, mode: Mode) -> bool {
         let error = |it: &Self| match mode {
             Mode::Min => it.value,
             Mode::Max => 1.0 - it.value,
         };
-        let has_no_more_errors = error(self) * self.records as f64 <= error(last) * last.records as f64;
-        self.sites.count > last.sites.count
-            || error(self) <= error(last)
-            || ((1..last.records).contains(&self.records) && has_no_more_errors)
+        let (more, fewer) = if self.sites.count > last.sites.count { (self, last) } else { (last, self) };
+        if (1..more.records).contains(&fewer.records) && error(more) >= 0.0 {
+            error(fewer) * fewer.records as f64 <= error(more) * more.records as f64
+        } else {
+            self.sites.count > last.sites.count || error(self) <= error(last)
+        }
     }
 }
 

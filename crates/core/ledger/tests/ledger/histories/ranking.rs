@@ -131,6 +131,8 @@ impl Ranking {
                 let baseline = if is_believed { last.offset } else { last.score() - value }.max(least_offset);
                 new.offset = best.offset.max(least_offset);
                 new.is_ranked = !self.line.iter().rev().take(6).any(|it| it.is_measured);
+                let most = self.line.iter().rev().take(6).map(|it| it.sites.len()).max().unwrap();
+                new.is_ranked |= new.sites.len() == best.sites.len() && new.sites.len() >= most;
                 let has_returned = least_offset.is_finite() && new.sites.len() > best.sites.len();
                 if !new.is_ranked && has_returned && (value + baseline - best.score()).abs() < TIE / 10.0 {
                     (new.offset, new.is_ranked) = (baseline - TIE, true);
