@@ -6,7 +6,7 @@ import study
 from cluster import wait_for
 
 
-@pytest.mark.parametrize("case", ["enrols later", "has not run", "further sums", "regions"])
+@pytest.mark.parametrize("case", ["enrols later", "has not run", "stopped", "further sums", "regions"])
 def test_no_census_starts_whose_total_could_give_one_sites_count(scripted, case):
     scripted.open("task.add(cases=10 + site)", samples=[100] * (7 if case == "regions" else 4))
     sites = scripted.sites
@@ -31,6 +31,13 @@ def test_no_census_starts_whose_total_could_give_one_sites_count(scripted, case)
     assert starts("first", None)
     if case == "has not run":
         assert not starts("second", sites[:3])
+        return
+    if case == "stopped":
+        (scripted.folder / "study.toml").rename(scripted.folder / "first.toml")
+        scripted.operate("study stop")
+        assert starts("second", sites[:3])
+        amended = scripted.attempt("study amend first.toml --kit operator --timeout 300s")
+        assert "the same named sums" in amended.stderr
         return
     scripted.start_agents(*sites)
     wait_for(lambda: all(map(scripted.has_exited, sites)), "the first study to end")

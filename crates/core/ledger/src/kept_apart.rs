@@ -85,9 +85,9 @@ impl Studies {
         }
         let digest = new.digest();
         let (mut totals, mut overlapping) = (BTreeSet::<BTreeSet<&Name>>::new(), None);
-        for other in
-            self.iter().filter(|it| it.charter.body.sums.0.keys().any(|name| new.sums.0.contains_key(name)))
-        {
+        for other in self.iter().filter(|it| {
+            it.digest != digest && it.charter.body.sums.0.keys().any(|name| new.sums.0.contains_key(name))
+        }) {
             let terms = &other.charter.body;
             let is_ours =
                 |model| model == new.first_model || self.comparisons.began_with_values_of(digest, model);
