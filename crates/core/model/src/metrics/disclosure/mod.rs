@@ -112,9 +112,12 @@ impl<'a> Draft<'a> {
                 let (value, error) = match [1.0, 100.0].into_iter().find(has_few_misses) {
                     Some(scale) => (scale * (1.0 - share), scale * share),
                     None if has_few_hits => (share, share),
-                    // A total of 300 may be 3 hits in percent, or 300 as a fraction. The latter has many unusual records.
+                    // A total of 300 may be 3 hits in percent, or 300 as a fraction. The latter has many unusual records,
+                    // or else few misses.
                     None => {
-                        let has_few = is_whole(total / 100.0) && is_few(total / 100.0);
+                        let has_few = is_whole(total / 100.0)
+                            && is_few(total / 100.0)
+                            && !is_few(records as f64 - total);
                         let is_percent = !is_more_better && has_few && rule.is_few(self.tally.unusual.value);
                         is_percent.then_some((100.0 * share, 100.0 * share))?
                     }
