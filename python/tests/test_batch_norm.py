@@ -74,3 +74,22 @@ def test_noise_takes_no_numbered_variance_below_zero(tmp_path):
     layer = [np.linspace(-1, 1, 64)] * 3 + [np.logspace(-4, 0, 64)]
     keys = SHORT_ROUNDS | {"privacy": HOSPITAL, "running_variances": ["3"], "tied": {}}
     assert last_version(tmp_path, layer, **keys)["3"].min() >= 0
+
+
+LAYER = {"bn/mean": np.zeros(256, np.float32), "bn/var": np.ones(256, np.float32)}
+
+
+def test_blurring_takes_no_possible_variance_below_zero(scripted):
+    scripted.open('new["bn/var"] = 0.04 + 5e-4 * draw(256, site)')
+    assert scripted.saves(1, LAYER, blur=["*"], max_abs_update={"default": 1, "bn/var": 1000})
+    saved = scripted.model(1)["bn/var"]
+    assert saved.min() > 0
+    assert saved.mean() == pytest.approx(0.04, abs=0.005)
+
+
+def test_a_running_mean_whose_name_says_nothing_is_asked_for_and_gets_the_plain_mean(scripted):
+    scripted.open("new = {name: 80 + draw(256, site, len(name)) for name in new}")
+    keys = {"optimizer": {"name": "FedAdam"}, "running_variances": ["bn/var"], "max_abs_update": 1000}
+    assert not scripted.sign(LAYER, **keys)
+    assert scripted.saves(1, LAYER, running_means=["bn/mean"], **keys)
+    assert scripted.model(1)["bn/mean"].mean() == pytest.approx(80, abs=1)

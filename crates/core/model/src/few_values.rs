@@ -73,7 +73,7 @@ impl Blur<'_> {
             match (obstacle, &mut blurred.left) {
                 (None, _) => {
                     let before = (!twins.is_empty()).then(|| update.changes()[index].clone());
-                    multiply(&mut update.changes_mut()[index], &name(index), key);
+                    multiply(&mut update.changes_mut()[index], base, index, key);
                     before.inspect(|before| {
                         twins.iter().for_each(|&twin| add_same_noise(update, index, before, twin))
                     });
@@ -137,24 +137,32 @@ impl Blur<'_> {
 ///
 /// Added noise that is the same in two attempts would cancel in their difference, and leave the few values again. Here the
 /// noise cancels only where the value does too.
-fn multiply(change: &mut Change, name: &str, key: &[u8; 32]) {
+///
+/// In a vector that may be a running variance, the factor stays so near to 1 that no element is taken below zero.
+fn multiply(change: &mut Change, base: &Base, index: usize, key: &[u8; 32]) {
+    let tensor = &base.layout().tensors()[index];
+    let (name, mut olds) = (&tensor.name, vec![f64::INFINITY; PIECE.min(change.len())]);
     let mut random = Zeroizing::new(blake3::Hasher::new_keyed(key).update(name.as_bytes()).finalize_xof());
     let mut words = Zeroizing::new(vec![[[0; 8]; 2]; PIECE.min(change.len())]);
-    let blurred = |value: f64, words: &[[u8; 8]; 2]| {
+    let blurred = |value: f64, (words, &old): (&[[u8; 8]; 2], &f64)| {
         let word = u64::from_le_bytes(words[usize::from(value < 0.0)]);
-        value * LARGEST_FACTOR * (word as f64 / u64::MAX as f64)
+        let (factor, new) = (LARGEST_FACTOR * (word as f64 / u64::MAX as f64), old + value);
+        if (0.0..-value).contains(&new) { value - new * (factor - 1.0) } else { value * factor }
     };
     for first in (0..change.len()).step_by(PIECE) {
         random.fill(words.as_flattened_mut().as_flattened_mut());
+        if tensor.needs_exact_elements() {
+            base.read(index, first, &mut olds[..PIECE.min(change.len() - first)]);
+        }
         match change {
             Change::Float32(values) => {
-                for (value, words) in values[first..].iter_mut().zip(words.iter()) {
-                    *value = blurred((*value).into(), words) as f32;
+                for (value, own) in values[first..].iter_mut().zip(words.iter().zip(&olds)) {
+                    *value = blurred((*value).into(), own) as f32;
                 }
             }
             Change::Float64(values) => {
-                for (value, words) in values[first..].iter_mut().zip(words.iter()) {
-                    *value = blurred(*value, words);
+                for (value, own) in values[first..].iter_mut().zip(words.iter().zip(&olds)) {
+                    *value = blurred(*value, own);
                 }
             }
         }

@@ -42,6 +42,19 @@ impl Base {
         self.with_notes(&notes).map(Ok)
     }
 
+    /// Notes that the vectors with these `names` are running means. The inner error is a name that no such vector has.
+    pub fn with_means(self, names: &[String]) -> Result<Result<Self, &str>, BaseError> {
+        let mut notes = self.stated_or_found()?;
+        for name in names {
+            if !self.tensor(name).is_some_and(|it| is_vector(it) && !it.is_variance()) {
+                return Ok(Err(name));
+            }
+            notes.insert(name.clone(), Statistic::Mean);
+        }
+        self.check_reads()?;
+        self.with_notes(&notes).map(Ok)
+    }
+
     /// Notes in the header of a study's first model what the tensors' names do not say. `averaged` is the layout of the
     /// study's updates. If there is nothing to note, the file stays as it is.
     pub(crate) fn with_statistics_noted(self, averaged: &Layout) -> Result<Self, BaseError> {
@@ -117,6 +130,12 @@ impl Header {
 }
 
 impl Layout {
+    /// Whether fewer running means are known than running variances.
+    pub fn lacks_running_means(&self) -> bool {
+        let statistics = || self.tensors().iter().filter(|it| it.is_statistic());
+        2 * statistics().filter(|it| it.is_variance()).count() > statistics().count()
+    }
+
     /// The names of the vectors that may be either running variances or trained.
     pub fn possible_variances(&self) -> impl Iterator<Item = &str> {
         let possible = self.tensors().iter().filter(|it| it.noted == Some(Statistic::PossibleVariance));

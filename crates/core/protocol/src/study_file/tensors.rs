@@ -37,6 +37,15 @@ pub enum BadTensors {
     )]
     NoVariance(String),
     #[error(
+        "in running_means, `{0}` is a variance, or no vector of the first model; correct it or remove it"
+    )]
+    NoMean(String),
+    #[error(
+        "the first model does not show which running means belong to `running_variances`, so this study's optimizer would \
+         treat them as trained. Name them in `running_means`, or write `running_means = []` if there are none"
+    )]
+    UnknownMeans,
+    #[error(
         "in tied, each copy's name needs the name of its source, which has the same shape and type in the first model and \
          is no copy itself; correct it"
     )]
@@ -85,6 +94,12 @@ impl StudyFile {
                 return Err(BadTensors::PossibleTie { copy, source_name });
             }
         }
+        let names_variances = self.running_variances.as_ref().is_some_and(|names| !names.is_empty());
+        let lacks_means =
+            names_variances && self.running_means.is_none() && first_model.layout().lacks_running_means();
+        if lacks_means && !charter.steps_by_the_plain_mean() {
+            return Err(BadTensors::UnknownMeans);
+        }
         let fixed = averaged.numbered_counters().filter(|counter| charter.limits.of(counter) == 0.0);
         match Vec::from_iter(fixed.map(|counter| counter.name.clone())) {
             names if names.is_empty() || charter.privacy.is_some() => Ok(()),
@@ -116,6 +131,10 @@ impl StudyFile {
             Some(names) => {
                 model.with_variances(names)?.map_err(|name| BadTensors::NoVariance(name.into()))?
             }
+            None => model,
+        };
+        let model = match self.running_means.as_ref().filter(|names| !names.is_empty()) {
+            Some(names) => model.with_means(names)?.map_err(|name| BadTensors::NoMean(name.into()))?,
             None => model,
         };
         let model = match self.tied.as_ref().filter(|ties| !ties.is_empty()) {
