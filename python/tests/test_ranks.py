@@ -442,6 +442,22 @@ def test_a_lone_script_that_has_imported_lightning_may_still_submit_in_a_worker(
         agent.finish()
 
 
+def test_a_lone_script_that_has_imported_lightning_may_submit_sums_in_a_worker(model):
+    script = """
+        import multiprocessing, sys
+        sys.modules["lightning.fabric"] = sys
+        for task in wardround.connect(samples=1):
+            task.add(total=7)
+            with multiprocessing.Pool(1) as pool:
+                pool.apply(task.submit, [task.weights])
+    """
+    with Agent.running(script) as agent:
+        agent.give(model, sums={"total": {"shape": [], "limit": 9}})
+        assert json.loads(agent.stream.readline())["kind"] == "sum"
+        assert np.frombuffer(agent.stream.read(8)).tolist() == [7]
+        agent.update()
+
+
 def test_the_tasks_of_srun_finish_a_study_in_which_one_dies(model):
     Path("train.py").write_text("""
 import os, wardround

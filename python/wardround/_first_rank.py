@@ -302,8 +302,6 @@ class _FirstTurn:
                     return first._take(first._ranks[0], Message(kind, payload, fields))
         if self._notice and not self.has_news():
             return self._hand_over(self._notice, kind, list(arrays_in(*payload)), fields)
-        if kind == "sum" and not self.has_news():
-            raise RuntimeError("with several ranks, submit named sums in the process that runs the loop")
         for figure in self._figures if kind == "update" else ():
             self._turn.send(figure.kind, *figure.payload, **figure.fields)
         if kind != "sketch":
