@@ -6,8 +6,9 @@
 
 **The cause.** A metric from training is sent if the evaluation had none of that name, and each site decided that alone.
 
-**The fix.** A client that implements evaluation, but has no records for it, sends no metrics of its training. One without evaluation sends them as before.
+**The fix.** A client that implements evaluation, but has no records for it, sends no metrics of its training. One without evaluation sends them as before, so a later test (ZC7) got the same mixture with `--no-evaluate`.
+Each site now also says, under its mask, from which step a metric came, and the nodes withhold a metric that has both. Dropping all metrics of training at such a site would have lost those of studies in which no site evaluates.
 
-**The test** is `test_a_metric_of_training_does_not_stand_in_for_an_evaluation`.
+**The tests** are `test_a_metric_of_training_does_not_stand_in_for_an_evaluation`, and the last in [`test_figures.py`](../python/tests/test_figures.py).
 
 **The cost.** Such a site is also missing from the metrics that only training returns. A client whose `evaluate` is a stub needs `--no-evaluate` to send those.

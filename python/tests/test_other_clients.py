@@ -85,7 +85,8 @@ def test_only_the_metrics_that_the_study_names_are_passed_on(kind, frameworks_py
         _, metric, _ = agent.receive(), agent.receive(), agent.update()
         agent.finish()
     expected = {"value": pytest.approx(accuracy), "records": task.RECORDS}
-    assert (metric["name"], metric["measurement"]) == (name, expected)
+    origin = {"is_from_training": False} if "flower" in " ".join(COMMANDS[kind]) else {}
+    assert (metric["name"], metric["measurement"]) == (name, expected | origin)
 
 
 def test_a_flare_script_that_is_launched_once_keeps_its_momentum(frameworks_python, first):
@@ -209,7 +210,8 @@ def test_a_flower_metric_that_is_a_list_is_not_averaged_into_one_number(framewor
     with Agent.running(FLOWER_APP + textwrap.dedent(script), frameworks_python) as agent:
         agent.give(model, metrics={"recall": "mean", "single": "mean"})
         metric = agent.receive()
-        assert (metric["name"], metric["measurement"]) == ("single", {"value": 0.5, "records": 90})
+        expected = {"value": 0.5, "records": 90, "is_from_training": True}
+        assert (metric["name"], metric["measurement"]) == ("single", expected)
         agent.update()
         agent.finish()
     assert "`recall`, which is a list" in capfd.readouterr().err

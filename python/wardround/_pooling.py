@@ -95,7 +95,7 @@ def _pool_evaluation(parts: Sequence[Message]) -> Message:
 
 def _pool_metric(parts: Sequence[Message]) -> Message:
     shards = [part.fields["measurement"] for part in parts]
-    pooled: dict[str, Any] = {}
+    pooled = {key: it for key, it in shards[0].items() if key == "is_from_training"}
     if "counts" in shards[0]:
         pooled["counts"] = np.sum([shard["counts"] for shard in shards], axis=0).tolist()
     if "records" in shards[0]:

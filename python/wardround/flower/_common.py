@@ -65,9 +65,10 @@ def config(task: Task) -> Config:
     return {**task.settings, "server-round": task.step + 1, "server_round": task.step + 1, **time_left}
 
 
-def report(task: Task, metrics: Config, records: int | None) -> None:
+def report(task: Task, metrics: Config, records: int | None, *, is_from_training: bool = False) -> None:
     """Sends the metrics that the study names. No hospital has agreed to send any other."""
-    others = set(task._pass_on(metrics, records)) - {"num-examples", "num_examples", "loss", "eval_loss"}
+    unnamed = task._pass_on(metrics, records, is_from_training=is_from_training)
+    others = set(unnamed) - {"num-examples", "num_examples", "loss", "eval_loss"}
     if others and task.privacy is None:
         warn_once(
             f"the metrics {sorted(others)} are not sent; to pool them, name them in the study's [metrics]"
@@ -77,7 +78,7 @@ def report(task: Task, metrics: Config, records: int | None) -> None:
 def report_training(task: Task, metrics: Config, records: int | None, *, lacks_records: bool) -> None:
     """A site that `lacks_records` to evaluate cannot tell which names the others take from evaluation."""
     if not lacks_records:
-        report(task, metrics, records)
+        report(task, metrics, records, is_from_training=True)
     elif metrics:
         warn_once("this site evaluated no records, so the metrics of its training are not sent either")
 

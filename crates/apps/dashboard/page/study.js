@@ -106,7 +106,7 @@ function describeHidden(counts) {
 
 function describeFigure(figure, isHidden) {
   if (isHidden) return "Withheld, because it could reveal a few records or one site";
-  if (!figure) return "Withheld, because too few sites reported it";
+  if (!figure) return "Withheld, because too few sites reported it, or only some took it from training";
   const short = (value) => (value === null ? "hidden" : Number.isInteger(value) ? count(value) : String(Number(value.toPrecision(4))));
   const { sum, mean, histogram, feature } = figure;
   if (feature) return `count ${count(feature.count)}, mean ${short(feature.mean)}, variance ${short(feature.variance)}${describeHidden(feature.histogram)}`;

@@ -171,7 +171,7 @@ pub fn describe(name: &str, figure: Option<&Figure>, provenance: Option<&Provena
             format!("{name} {figure}{}{}", bound.unwrap_or_default(), missing_sites(name, provenance))
         }
         None if is_hidden(name, provenance) => format!("{name} {HIDDEN}"),
-        None => format!("{name} withheld (too few sites reported it)"),
+        None => format!("{name} withheld (too few sites reported it, or only some took it from training)"),
     }
 }
 

@@ -79,7 +79,8 @@ impl Evaluation {
         let Some(kind) = terms.named.get(&name) else {
             return Err(EvaluationError::Undeclared(name));
         };
-        let (Measurement { records, value, variance, counts, modes }, cells) = (&measurement, kind.cells());
+        let (Measurement { records, value, variance, counts, modes, .. }, cells) =
+            (&measurement, kind.cells());
         if counts.len() != cells {
             return Err(EvaluationError::Cells(name, counts.len(), cells));
         }

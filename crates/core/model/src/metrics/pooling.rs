@@ -7,7 +7,7 @@ use super::blur::error_of_loss;
 use super::pooled::MILLION;
 use super::scores::{Areas, Estimate};
 use super::tally::{Part, Tally};
-use super::terms::HEAD_WORDS;
+use super::terms::{HEAD_WORDS, ORIGIN_UNIT};
 use super::{
     Disclosure, Evaluation, Figure, MetricKind, MetricTerms, Metrics, Provenance, SiteMetrics, disclosure,
 };
@@ -184,8 +184,12 @@ fn as_a_loss(loss: Tally, sites: u32) -> Tally {
 }
 
 /// How many sites have records for a metric, and its words after the head. `None` if they are too few, or if a site
-/// has covered the words with random ones, whose two first are almost never equal and small.
+/// has covered the words with random ones, whose two first are almost never equal and small. It is also `None`
+/// if some sites took the metric from evaluation and others from training.
 fn open(words: &[u32], expected: RangeInclusive<u32>) -> Option<(u32, &[u32])> {
-    let (&[sites, again], rest) = words.split_first_chunk::<HEAD_WORDS>()?;
-    (sites == again && expected.contains(&sites)).then_some((sites, rest))
+    let (head, rest) = words.split_first_chunk::<HEAD_WORDS>()?;
+    let ([sites, again], [evaluating, training]) =
+        (head.map(|it| it % ORIGIN_UNIT), head.map(|it| it / ORIGIN_UNIT));
+    let has_one_origin = evaluating.min(training) == 0 && evaluating.max(training) <= sites;
+    (sites == again && has_one_origin && expected.contains(&sites)).then_some((sites, rest))
 }

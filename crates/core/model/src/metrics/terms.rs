@@ -64,6 +64,9 @@ pub enum BadMetric {
 
 /// The words before each metric's own. Both are 1 if the site has records for it.
 pub(super) const HEAD_WORDS: usize = 2;
+/// In this unit, the first head word also counts the sites that took a metric from evaluation, and the second those that
+/// took it from training.
+pub(super) const ORIGIN_UNIT: u32 = 1 << 16;
 /// A count, and a *flag*: a word that is 1 unless the count is 0. The flags add up to the number of sites in the count.
 pub(super) const CELL_WORDS: usize = COUNT_WORDS + 1;
 /// The records, the total of their values, a flag for a value other than 0, and a flag for one other than 1.

@@ -84,7 +84,7 @@ pub fn column(kind: MetricKind, by_site: &[Vec<f64>]) -> Reports {
             let bin = |value: f64| (((value - low) / (high - low) * f64::from(bins)) as u32).min(bins - 1);
             values.iter().for_each(|&value| counts[bin(value) as usize] += 1);
         }
-        Measurement { records: values.len() as u64, value, variance, counts, modes: None }
+        Measurement { records: values.len() as u64, value, variance, counts, ..Default::default() }
     };
     let measurements = by_site.iter().map(measure).collect();
     (kind, measurements)
