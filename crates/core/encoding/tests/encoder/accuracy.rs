@@ -57,7 +57,7 @@ fn every_saved_step_is_within_the_precision_whatever_the_sizes_jumps_and_absence
         waits += alliance.repeats.iter().filter(|it| it.1 == BoundsFixed).count();
     }
     // A wait takes a misfit of a sum that clipped one site, and a second site that crosses the bound in the retry.
-    assert!(waits <= 3, "{waits} of 1,200 versions waited for the root");
+    assert!(waits <= 1, "{waits} of 1,200 versions waited for the root");
 }
 
 #[test]

@@ -17,6 +17,9 @@ pub const ZEROS: &dyn Tensors = &|_, _, values: &mut [f64]| values.fill(0.0);
 /// Two tensors that are forecast, and two that have 64 bits.
 pub const LENGTHS: [usize; 4] = [3000, 1500, 40, 1];
 
+/// Three tensors that are forecast, and two that have 64 bits. Longer tensors have higher peaks.
+pub const LONG_TENSORS: [usize; 5] = [20_000, 16_000, 4000, 100, 1];
+
 pub const UNEVEN: [u32; 6] = [5000, 3000, 2000, 700, 40, 1];
 
 /// A large model is planned whatever its length, so that tests can be quick.

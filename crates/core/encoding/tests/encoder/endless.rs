@@ -4,7 +4,7 @@ use rand::prelude::*;
 use wardround_plan::{ClipNorm, Forecast, Format};
 
 use crate::alliance::Size::{self, Large, Small};
-use crate::alliance::{Alliance, LENGTHS, Task};
+use crate::alliance::{Alliance, LONG_TENSORS, Task};
 
 pub fn alliance(sites: usize, size: Size, lengths: &[usize], limit: f64) -> Alliance {
     Alliance::new(&vec![100; sites], lengths, limit).sized(size)
@@ -19,9 +19,10 @@ pub fn outliers(alliance: &mut Alliance, versions: usize, size: impl Fn(Task, us
 fn a_broken_trainer_is_clipped_only_if_it_is_far_out_and_costs_at_most_one_repeat() {
     for (size, times) in [(Small, 500.0), (Large, 500.0), (Large, 30.0)] {
         let scale = |task: Task, tensor: usize| {
-            [1e-6, 3e-8, 3e-4, 1e-4][tensor] * if task.site == 3 && task.version > 2 { times } else { 1.0 }
+            [1e-6, 3e-8, 1e-6, 3e-4, 1e-4][tensor]
+                * if task.site == 3 && task.version > 2 { times } else { 1.0 }
         };
-        let mut alliance = alliance(12, size, &LENGTHS, 1.0);
+        let mut alliance = alliance(12, size, &LONG_TENSORS, 1.0);
         assert_eq!(outliers(&mut alliance, 60, scale), if times == 500.0 { 58 } else { 0 });
         alliance.assert_accurate(usize::from(size == Large));
     }
@@ -60,7 +61,7 @@ fn a_hostile_trainer_cannot_lean_on_an_honest_giant() {
         1 if task.version.is_multiple_of(15) => 300e-4,
         _ => 1e-4,
     };
-    let mut alliance = alliance(8, Small, &LENGTHS, 4.0);
+    let mut alliance = alliance(8, Small, &LONG_TENSORS, 4.0);
     alliance.run(45, scale);
     alliance.assert_accurate(0);
 }
@@ -83,7 +84,7 @@ fn one_site_that_claims_to_be_an_outlier_beside_an_honest_one_costs_one_repeat()
 #[test]
 fn a_tensor_that_only_an_outlier_moves_is_accurate() {
     for step in [1e-5, 1e-25] {
-        let mut alliance = alliance(8, Large, &LENGTHS, 4.0);
+        let mut alliance = alliance(8, Large, &LONG_TENSORS, 4.0);
         alliance.run(2, |_, tensor| 1e-4 * f64::from(tensor != 1));
         let saved = alliance.run(1, |task, tensor| match (task.site, tensor) {
             (3, 1) => step,

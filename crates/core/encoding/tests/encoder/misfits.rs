@@ -4,7 +4,7 @@ use wardround_plan::ClipNorm;
 use wardround_plan::RepeatCause::Wrapped;
 
 use crate::alliance::Size::{self, Large, Small};
-use crate::alliance::{LENGTHS, Task};
+use crate::alliance::{LONG_TENSORS, Task};
 use crate::cohorts::Dist::{Normal, Unrelated};
 use crate::cohorts::{Study, tensor};
 use crate::endless::{alliance, outliers};
@@ -16,9 +16,9 @@ fn an_outlier_costs_no_repeat() {
     let repeats = [1, 5].map(|period| {
         let scale = |task: Task, tensor: usize| match task.site {
             3 if task.version > 2 && task.version.is_multiple_of(period) => 0.3,
-            _ => [1e-4, 1e-6, 1e-3, 1e-3][tensor],
+            _ => [1e-4, 1e-6, 1e-4, 1e-3, 1e-3][tensor],
         };
-        let mut alliance = alliance(12, Large, &LENGTHS, 4.0);
+        let mut alliance = alliance(12, Large, &LONG_TENSORS, 4.0);
         alliance.run(2, scale);
         alliance.repeats.clear();
         assert!(outliers(&mut alliance, 30, scale) > 0 && alliance.error < 1e-3);
@@ -51,7 +51,7 @@ fn an_absent_site_with_99_hundredths_of_the_weight_costs_no_repeat() {
 
 #[test]
 fn a_site_that_swings_between_attempts_costs_one_repeat() {
-    let mut alliance = alliance(12, Large, &LENGTHS, 4.0);
+    let mut alliance = alliance(12, Large, &LONG_TENSORS, 4.0);
     alliance.terms.clip_norm = ClipNorm::None;
     alliance.run(6, |_, _| 1e-4);
     alliance.run(1, |task, tensor| {
@@ -119,7 +119,7 @@ fn an_absence_costs_bits_only_if_the_counted_weights_differ_and_no_weight_costs_
 #[test]
 fn the_retry_after_a_wrap_has_finer_units_only_if_the_median_fell_and_never_further_digits() {
     for (size, others, is_finer) in [(1e-4, 1.0, false), (1e-4, 0.3, true), (1e-12, 0.3, true)] {
-        let mut alliance = alliance(12, Large, &LENGTHS, 4.0);
+        let mut alliance = alliance(12, Large, &LONG_TENSORS, 4.0);
         alliance.terms.clip_norm = ClipNorm::None;
         alliance.run(3, |_, tensor| if tensor == 1 { size } else { 1e-4 });
         let before = alliance.encoding();

@@ -7,16 +7,16 @@ use wardround_plan::classes::TOP_CLASS;
 use wardround_plan::{ClipNorm, Forecast, Weights};
 
 use crate::alliance::Size::{self, Large, Small};
-use crate::alliance::{Alliance, LENGTHS, Sent, Task, Update, encode, norm};
+use crate::alliance::{Alliance, LONG_TENSORS, Sent, Task, Update, encode, norm};
 
-const HONEST: [f64; 4] = [1e-4, 1e-5, 1e-3, 1e-3];
+const HONEST: [f64; 5] = [1e-4, 1e-5, 1e-4, 1e-3, 1e-3];
 const OUTLIER: usize = 3;
 
 /// Honest updates, multiplied by what `times` gives for a site and a tensor. They are the same in every attempt and
 /// version, as after a restore.
 fn honest<F: Fn(usize, usize) -> f64>(times: F) -> impl Fn(Task) -> Update + use<F> {
     let trainers =
-        Alliance::new(&[1], &LENGTHS, 4.0).trainers(move |task, it| HONEST[it] * times(task.site, it));
+        Alliance::new(&[1], &LONG_TENSORS, 4.0).trainers(move |task, it| HONEST[it] * times(task.site, it));
     move |task| trainers(Task { version: 1, attempt: 0, ..task })
 }
 
@@ -26,7 +26,7 @@ fn with_outlier<F: Fn(usize, usize) -> f64>(times: F) -> impl Fn(Task) -> Update
 }
 
 fn settled(sites: usize, size: Size, clip_norm: ClipNorm) -> Alliance {
-    let mut alliance = Alliance::new(&vec![100; sites], &LENGTHS, 4.0).sized(size);
+    let mut alliance = Alliance::new(&vec![100; sites], &LONG_TENSORS, 4.0).sized(size);
     alliance.terms.clip_norm = clip_norm;
     (0..6).for_each(|_| _ = alliance.save(honest(|_, _| 1.0)));
     alliance.repeats.clear();
@@ -243,7 +243,8 @@ fn no_random_forgeries_have_a_site_clipped_differently_in_two_sums_on_one_model(
         let (victims_size, mut first_sum) = (*[2.0, 30.0, 1e3].choose(rng).unwrap(), None);
         for _ in 0..8 {
             // The forger's own update may grow, shrink, or wrap a tensor.
-            let (own, tensor) = (*[1.0, 1.0, 1e-6, 300.0, 1e3].choose(rng).unwrap(), rng.random_range(0..4));
+            let (own, tensor) =
+                (*[1.0, 1.0, 1e-6, 300.0, 1e3].choose(rng).unwrap(), rng.random_range(0..HONEST.len()));
             let trainers = honest(|site, it| match site {
                 0 if it == tensor => own,
                 7 => victims_size,
