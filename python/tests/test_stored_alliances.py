@@ -6,13 +6,15 @@ store_alliance.py says what they hold, and test_migration.py tries the migration
 import json
 import shutil
 
+import numpy as np
 import pytest
 
 import plain_trainer
 import releases
+import wardround
 from alliance import NODES, SITES
 from cluster import TIMEOUT_S
-from stored import ALLIANCES, OLD, Stored, folders
+from stored import ALLIANCES, OLD, SAMPLES, Stored, folders
 
 each_alliance = pytest.mark.parametrize("stored", ALLIANCES, indirect=True)
 
@@ -155,3 +157,31 @@ def test_the_signed_documents_and_the_audit_export_are_accepted(stored):
     )
     stored.run("alliance admit applicant.request --root root --out applicant.admission")
     stored.run("enrol accept applicant.admission --kit applicant")
+
+
+# Release 0.2.0 signed this study with the stored root, and wrote no note of the variance, which is tensor 3.
+NUMBERED_STUDY = {"name": "numbered", "clip_norm": "none", "optimizer": {"name": "FedAvgM"}}
+SHRINKING_TRAINER = """
+import numpy as np, wardround
+for task in wardround.connect(samples=10):
+    task.submit(dict(task.weights) | {"3": task.weights["3"] * np.linspace(0.1, 0.11, 8, dtype=np.float32)})
+"""
+
+
+@pytest.mark.parametrize("stored", ["0.2.0"], indirect=True)
+def test_momentum_takes_no_numbered_variance_of_an_old_charter_below_zero(stored):
+    stored.run(f"migrate {folders(*NODES)}")
+    stored.start_nodes()
+    stored.operate("cluster wait")
+    stored.write_study(**NUMBERED_STUDY)
+    for file in "charter.json", "first.safetensors":
+        shutil.copy(SAMPLES / "numbered-study-of-0.2.0" / file, stored.folder)
+    (stored.folder / "train.py").write_text(SHRINKING_TRAINER)
+    stored.operate("study start study.toml --charter charter.json")
+    for site in SITES:
+        stored.run(f"approve charter.json --kit {site}")
+        releases.start_site(stored, "numbered", site)
+    assert stored.processes["numbered-a"].wait(TIMEOUT_S) == 0, stored.log("numbered-a")
+    stored.operate("model get --study numbered --version 2 --out last.safetensors")
+    variance = wardround.load_model(stored.folder / "last.safetensors")["3"]
+    np.testing.assert_allclose(variance, np.linspace(0.1, 0.11, 8) ** 2, atol=1e-3)

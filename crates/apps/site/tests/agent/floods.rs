@@ -1,5 +1,7 @@
 //! A coordinator that asks again and again, and takes no answer, cannot make the agent's work pile up.
 
+use std::cell::Cell;
+
 use tokio::runtime::Handle;
 use tokio::time::sleep;
 use wardround_identity::Digest;
@@ -94,4 +96,38 @@ async fn a_question_that_is_repeated_in_made_up_rounds_has_one_answer_under_way_
     rig.state().takes_no_messages = false;
     sleep(60 * SECOND).await;
     assert_eq!(answers(), 2);
+}
+
+thread_local! {
+    /// How many pieces of blocking work end at once, before one takes a day.
+    static QUICK_PIECES: Cell<i32> = const { Cell::new(-1) };
+}
+
+/// Each piece of a round's blocking work hangs in turn. A task that went on waiting for it would keep the site's update.
+#[tokio::test(start_paused = true)]
+async fn no_job_is_waited_for_once_its_round_has_ended() {
+    wardround_threads::simulate(|| {
+        let is_slow = QUICK_PIECES.replace(QUICK_PIECES.get() - 1) == 0;
+        86_400 * SECOND * is_slow.into()
+    });
+    let mut still_awaited = Vec::new();
+    for piece in 0.. {
+        let (mut rig, _) = Rig::running().await;
+        let formed = rig.form_cohort().await;
+        sleep(SECOND).await;
+        let before = tasks();
+        QUICK_PIECES.set(piece);
+        rig.open_uploads(&formed);
+        sleep(5 * SECOND).await;
+        if !rig.receipts().is_empty() {
+            break;
+        }
+        assert!(QUICK_PIECES.get() < 0, "the upload failed although nothing hung");
+        rig.next_round();
+        sleep(60 * SECOND).await;
+        // The piece that hangs is a task too.
+        still_awaited.extend((tasks() > before + 1).then_some(piece));
+    }
+    // The upload's file can be erased only after its write has ended.
+    assert!(still_awaited.len() <= 1, "the pieces {still_awaited:?} are still waited for");
 }
