@@ -51,7 +51,10 @@ def _check_secrets(check: "Check") -> None:
         still[row["study"], row["round"]].add(row["site"])
     for key, sites in still.items():
         movers = check.rounds[key].counted - sites
-        check.require("sums.hide_each_site", len(movers) > 2 or "opened" not in check.rounds[key].times, key)
+        if "opened" in check.rounds[key].times:
+            # A sum of zeros holds nobody's update.
+            is_hidden = not movers if check.rounds[key].is_zero else len(movers) > 2
+            check.require("sums.hide_each_site", is_hidden, key)
     for name, trial in check.trials.items():
         for line in check.versions[name][1:] if trial.has_other_tensors else []:
             model, first = wardround.load_model(record.folder / "models" / line["hash"]), trial.first_model()

@@ -30,6 +30,33 @@ def cap_falls_amid_faults(stage: Stage) -> None:
 
 
 @episode
+def cap_falls_in_vain(stage: Stage) -> None:
+    """A large site joins six light ones, and its trainer fails. The low cap would show the middling site."""
+    stage.begin(3, [Trial("mean", 7, 4, light_sites=6, middling_site=5)], absent=[6])
+    stage.hold("mean", 6, how="skip")
+    stage.start_sites(6)
+    stage.until("the cap goes back", lambda: stage.lines("cap_restored"))
+    while_the_leader_dies(stage, lambda: None)
+    stage.expect_progress("under the charter's cap")
+
+
+@episode
+def zeros_after_going_back(stage: Stage) -> None:
+    """After going back, nobody moves for some steps. The first step that moves then lacks a site."""
+    stage.begin(3, [Trial("mean", 7, 4, repeats_itself=True)])
+    newest = stage.pause("mean")
+    go_back(stage, "mean", newest - 1, newest)
+    stage.hold("mean", *range(7), how="still")
+    stage.steer("mean", "resume", kind="resumed")
+    stage.expect_progress("with steps of zeros")
+    stage.pause("mean")
+    stage.release("mean", *range(7), how="still")
+    stage.kill_sites(6)
+    stage.steer("mean", "resume", kind="resumed")
+    stage.expect_progress("without one site")
+
+
+@episode
 def unequal_sites_go_back(stage: Stage) -> None:
     """Each repeated step must do without three sites. Only the light ones leave a sum that can be opened."""
     stage.begin(3, [Trial("mean", 8, 4, light_sites=4)])

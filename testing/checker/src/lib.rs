@@ -4,6 +4,7 @@
 //! trusted, since the simulator wrote it. Whatever a node said, its audit export included, is not.
 
 mod cluster_config;
+mod eras;
 mod faults;
 mod findings;
 mod hostile;

@@ -57,7 +57,11 @@ impl Coverage {
             Event::VersionsLost { .. } => self.reach("operator: restored the cluster"),
             Event::Archived { .. } => self.reach("operator: archived"),
             Event::LeftOut { .. } => self.reach("round: sites left out"),
+            Event::Opened { idle_sites, .. } if idle_sites.contains(&0) && idle_sites.last() > Some(&0) => {
+                self.reach("round: zeros where an earlier sum had moved");
+            }
             Event::Scored { .. } => self.reach("round: scored"),
+            Event::Saved { hash, parent, .. } if hash == parent => self.reach("round: saved a step of zeros"),
             Event::Saved { clipped_sites: 0, .. } => self.reach("round: saved"),
             Event::Saved { .. } => self.reach("round: saved with clipping"),
             _ => {}

@@ -54,6 +54,8 @@ pub struct Plan {
     pub is_operated: bool,
     /// Whether the cluster is restored from a backup, and the study goes back, before the storm begins.
     pub starts_restored: bool,
+    /// Whether every trainer stands still in about a third of the steps, as under a learning rate of zero.
+    pub has_steps_of_zeros: bool,
     pub storm: Storm,
     /// The one fault of a scripted run, until it has struck.
     pub script: Option<Script>,
@@ -119,6 +121,8 @@ const FIRST_LONG_SEED: u64 = 1_000_000_000;
 impl Plan {
     /// Earlier seeds were pinned before there were operated ones, and keep their plans.
     pub const FIRST_OPERATED_SEED: u64 = 2_000_000_000;
+    /// These are operated too, so that steps of zeros meet going back.
+    pub const FIRST_SEED_WITH_ZEROS: u64 = 3_000_000_000;
 
     pub fn draw(seed: u64) -> Self {
         let rng = &mut StdRng::seed_from_u64(!seed);
@@ -149,6 +153,7 @@ impl Plan {
             accepts_changing_sites: false,
             is_operated: false,
             starts_restored: false,
+            has_steps_of_zeros: seed >= Self::FIRST_SEED_WITH_ZEROS,
             storm: Storm::draw(rng),
             inclusion_hundredths: pick(rng, &[0, 50, 500]),
             time_box: TRAINING_MS,
@@ -194,6 +199,11 @@ impl Plan {
     /// The ids of the nodes with which the cluster forms.
     pub(crate) fn founders(&self) -> std::ops::RangeInclusive<u64> {
         1..=self.nodes + self.aggregators
+    }
+
+    /// Whether no trainer moves the version with this number. The repeat of a step has another number, and so its own draw.
+    pub(crate) fn stands_still_at(&self, version: u64) -> bool {
+        self.has_steps_of_zeros && StdRng::seed_from_u64(self.seed << 8 ^ version).random_ratio(1, 3)
     }
 
     /// Whether this seed's study has named sums.

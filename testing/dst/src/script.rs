@@ -110,6 +110,8 @@ pub enum Script {
     FalseProofAmongAggregators,
     /// The seed's own plan and storm, with two aggregators. One of them lies in every third seed.
     AggregatorsInAStorm,
+    /// Nodes crash, freeze, hang and are cut off while the new cluster forms.
+    TroubledFounding,
 }
 
 /// Sites then hold each poll for 20 s.
@@ -178,6 +180,7 @@ impl Script {
                 Plan { script: Some(self), aggregators: 2, parameters: 1_500, ..Plan::draw(seed) }
                     .with_no_sick_node()
             }
+            Self::TroubledFounding => Plan { versions: 1, has_sums: false, ..plan },
             Self::WipedDebtor => Plan { lie: Some(Lie::Boost), ..plan },
             Self::LostUpload => Plan { quorum: 4, ..plan },
             Self::UploadsLostInCrashes => Plan { script: Some(self), ..Plan::draw(seed) },
@@ -249,6 +252,7 @@ impl Script {
 impl Env {
     pub(crate) fn follow_script(&mut self, aftermath: &mut Aftermath) {
         let struck = match self.plan.script {
+            Some(Script::TroubledFounding) => self.trouble_the_founding(aftermath),
             Some(Script::WipedDebtor) => self.wipe_a_debtor(aftermath),
             Some(Script::LostSealedBatch) => self.lose_a_sealed_batch(aftermath),
             Some(Script::LostShares) => self.lose_shares(aftermath),

@@ -4,9 +4,9 @@
 //! help, and fails the check of progress.
 
 use wardround_identity::Name;
-use wardround_protocol::{ChangedTerms, Event, Operation, RetryWait};
+use wardround_protocol::{ChangedTerms, Operation, RetryWait};
 
-use crate::check::{has_a_safe_set, names_few_enough};
+use crate::check::{has_a_safe_set, names_few_enough, undone_step};
 use crate::env::{Env, Ms, Phase};
 
 /// How long after the storm the root leaves the sites to come back by themselves. It is longer than the charter's
@@ -26,12 +26,11 @@ impl Env {
             return None;
         };
         // Even the same sites need a waiver to repeat a saved step, which the search for a safe set does not know.
-        // Once they have that, a clipped update still calls for one that names them all.
-        let has_clipped =
-            self.history.events().any(|it| matches!(it, Event::Saved { clipped_sites: 1.., .. }));
+        // Once they have that, a clipped update in that step still calls for one that names them all.
+        let (is_undone, has_clipped) = undone_step(self);
         let may_clip_otherwise =
             matches!(changed_terms, Some(ChangedTerms::Training | ChangedTerms::Bound)) && has_clipped;
-        if (repeats_a_saved_step || may_clip_otherwise) && !study.versions().returns().is_empty() {
+        if is_undone && (repeats_a_saved_step || may_clip_otherwise) {
             return Some(self.cast.waive(version, exposed));
         }
         let usable: Vec<Name> = (ledger.standings(Some(study), now).into_iter())

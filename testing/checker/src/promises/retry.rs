@@ -11,7 +11,7 @@ use super::terms::{WeightedSum, dominant_site};
 use super::weights::cap_called_for;
 use crate::findings::{Findings, require};
 use crate::log::Event;
-use crate::{Run, rounds};
+use crate::{Run, eras, rounds};
 
 const PRIME: u128 = (1 << 61) - 1;
 
@@ -22,7 +22,7 @@ type Vector<'a> = BTreeMap<&'a str, u128>;
 #[derive(Clone, Default)]
 struct Span<'a>(BTreeMap<&'a str, Vector<'a>>);
 
-/// The sums on the models that lie the same number of saved rounds from the first.
+/// The sums on the models of one [era](crate::eras).
 #[derive(Default)]
 struct Era<'a> {
     opened: Vec<&'a [String]>,
@@ -93,8 +93,7 @@ impl Retry {
 pub fn check<'a>(run: &'a Run, found: &mut Findings) {
     let rounds = rounds::of(&run.log);
     let mut eras: BTreeMap<u64, Era<'a>> = BTreeMap::new();
-    let (mut era, mut era_of_version) = (0, BTreeMap::new());
-    for line in &run.log.lines {
+    for (line, era, next_era) in eras::of(&run.log) {
         match &line.event {
             Event::RetryAllowed { waiver } => {
                 for (_, era) in eras.range_mut(era..).filter(|(_, era)| !era.opened.is_empty()) {
@@ -105,15 +104,9 @@ pub fn check<'a>(run: &'a Run, found: &mut Findings) {
                     }
                 }
             }
-            Event::Saved(saved) => {
+            Event::Saved(_) if next_era != era => {
                 let ended = eras.entry(era).or_default();
                 (ended.outdated, ended.waived) = (ended.opened.len(), BTreeSet::new());
-                era += 1;
-                era_of_version.insert(saved.version, era);
-            }
-            Event::Restored { version, from_version } => {
-                era = era_of_version.get(from_version).copied().unwrap_or(0);
-                era_of_version.insert(*version, era);
             }
             Event::Sealed { round, sites } => {
                 let era = eras.entry(era).or_default();

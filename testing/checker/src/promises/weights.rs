@@ -4,22 +4,22 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::terms::{WeightedSum, dominant_site};
-use crate::Run;
 use crate::findings::{Findings, require};
 use crate::log::Event;
 use crate::record::Request;
+use crate::{Run, eras};
 
 pub fn check(run: &Run, found: &mut Findings) {
     let declared = declared(run);
     // The cap of the first sum that was opened on each step, which a restore leads back to.
-    let (mut step, mut step_of_version, mut cap_of_step) = (0u64, BTreeMap::new(), BTreeMap::new());
+    let mut cap_of_step = BTreeMap::new();
     let (mut lowest, mut accepted, mut is_waived, mut accepts_any) =
         (u64::MAX, BTreeMap::new(), false, false);
     // For each step, its opened sums and the sites that waivers name.
     let mut sums: BTreeMap<u64, (Vec<WeightedSum>, BTreeSet<&str>)> = BTreeMap::new();
     let mut sealed: &[String] = &[];
     let mut cap_of_version = BTreeMap::from([(0, u64::MAX)]);
-    for line in &run.log.lines {
+    for (line, step, next_step) in eras::of(&run.log) {
         let (cap, seq) = (cap_of_step.get(&step).copied().unwrap_or(lowest), line.seq);
         match &line.event {
             Event::StudyStarted { charter, .. } => {
@@ -123,14 +123,13 @@ pub fn check(run: &Run, found: &mut Findings) {
                     hides_each,
                     "one site outweighs the rest in line {seq}"
                 );
-                sums.entry(step).or_default().1.clear();
-                (step, is_waived) = (step + 1, false);
-                step_of_version.insert(saved.version, step);
+                if next_step != step {
+                    sums.entry(step).or_default().1.clear();
+                    is_waived = false;
+                }
                 cap_of_version.insert(saved.version, cap);
             }
             Event::Restored { version, from_version } => {
-                step = step_of_version.get(from_version).copied().unwrap_or(0);
-                step_of_version.insert(*version, step);
                 cap_of_version.extend(
                     cap_of_version.range(..=from_version).next_back().map(|(_, &cap)| (*version, cap)),
                 );

@@ -173,3 +173,34 @@ fn a_saved_set_that_is_sealed_again_after_a_restore_is_caught() {
         story.insert_above(json!({"kind": "invited", "round": 3}), restored);
     });
 }
+
+/// Goes back to the version, and makes these steps. Each letter is a site, and a step that is `true` is one of zeros.
+fn go_back_and_step(story: &mut Story, from_version: u64, steps: &[(&str, bool)]) {
+    let mut add = |line| story.insert_above(json!({"kind": "study_finished"}), line);
+    let first = 10 * steps.len();
+    add(json!({"kind": "restored", "version": first, "from_version": from_version}));
+    for (round, &(letters, is_zero)) in (first + 1..).zip(steps) {
+        let sites = Vec::from_iter(letters.chars());
+        let idle_sites = Vec::from_iter(is_zero.then_some(sites.len()));
+        add(json!({"kind": "sealed", "round": round, "sites": sites}));
+        add(json!({"kind": "opened", "round": round, "idle_sites": idle_sites}));
+        add(
+            json!({"kind": "saved", "round": round, "version": round, "hash": "", "parent": "", "sites": sites}),
+        );
+    }
+}
+
+#[test]
+fn a_step_of_zeros_on_one_of_two_passes_hides_no_isolated_site() {
+    let isolates = |first: &[_], second: &[_]| {
+        let broken = broken_by(|story| {
+            go_back_and_step(story, 2, first);
+            go_back_and_step(story, 2, second);
+        });
+        broken.contains(&"retry.isolates_nobody")
+    };
+    assert!(isolates(&[("abcde", false)], &[("abcde", true), ("abcd", false)]));
+    assert!(isolates(&[("abcd", true), ("abcde", false)], &[("abcd", false)]));
+    assert!(!isolates(&[("abcde", false)], &[("abcde", false), ("abcd", false)]));
+    assert!(!isolates(&[("abcd", true), ("abcde", false)], &[("abcde", false)]));
+}

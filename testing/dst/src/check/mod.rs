@@ -26,7 +26,7 @@ mod verdicts;
 mod write_ahead;
 
 pub(crate) use self::leftovers::leftovers;
-pub(crate) use self::retry::{has_a_safe_set, names_few_enough};
+pub(crate) use self::retry::{has_a_safe_set, names_few_enough, undone_step};
 pub(crate) use self::verdicts::judge_entry;
 use crate::env::Env;
 

@@ -4,6 +4,7 @@ mod absence;
 mod aggregators;
 mod ambush;
 mod flips;
+mod founding;
 mod full_disks;
 mod node_changes;
 mod old_clusters;

@@ -25,6 +25,9 @@ const LOOKS_FOR_A_PAUSE: Duration = Duration::from_secs(2);
 const TIMEOUT: Duration = Duration::from_secs(2);
 
 pub async fn run() {
+    while env::with(|env| env.is_founding_troubled()) {
+        sleep(LOOKS_FOR_A_PAUSE).await;
+    }
     start_studies().await.expect("a new cluster takes its studies");
     if env::with(|env| env.plan.starts_restored) {
         upkeep::restore_the_cluster_and_go_back().await;

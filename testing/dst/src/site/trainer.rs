@@ -1,4 +1,4 @@
-//! A trainer that takes a while and returns random numbers. No two updates are alike, so none can pass for another.
+//! A trainer that takes a while and returns random numbers. No two updates that move are alike, so none can pass for another.
 
 use std::time::Duration;
 
@@ -39,7 +39,10 @@ impl Trainer for RandomTrainer {
             }
             let size = if task.is_scoring { 1.0 } else { update_size(task.version, env) };
             let parameters = 0..task.model.layout().parameters();
-            let update: Vec<_> = parameters.map(|_| env.rng.random_range(-size..size)).collect();
+            let mut update: Vec<_> = parameters.map(|_| env.rng.random_range(-size..size)).collect();
+            if env.plan.stands_still_at(task.version) {
+                update.fill(0.0);
+            }
             env.sites[self.site].trained.insert((self.study, task.round), update.clone());
             Ok(Trained {
                 update: Update::from_flat(task.model.layout(), &update),

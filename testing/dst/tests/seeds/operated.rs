@@ -27,3 +27,11 @@ fn every_promise_holds_whatever_the_operator_does_during_a_storm() {
 fn an_operated_seed_replays_exactly() {
     assert!(runner(None).run(FIRST, false) == runner(None).run(FIRST, false));
 }
+
+#[test]
+fn every_promise_holds_where_steps_of_zeros_meet_going_back() {
+    let first = Plan::FIRST_SEED_WITH_ZEROS;
+    let summary = runner(None).sweep(first..first + 20, threads());
+    assert!(summary.failures.is_empty(), "{summary}");
+    assert!(summary.coverage.seeds_reaching("round: saved a step of zeros") >= 5, "{summary}");
+}

@@ -7,6 +7,13 @@ use crate::{runner, threads};
 const SEEDS: u64 = 4;
 
 #[test]
+fn a_new_cluster_forms_although_its_founders_fail_meanwhile() {
+    let summary = Runner { script: Some(Script::TroubledFounding), ..runner(None) }.sweep(0..20, threads());
+    assert!(summary.failures.is_empty(), "{summary}");
+    assert!(summary.coverage.seeds_reaching("nodes: struck while the cluster formed") >= 10, "{summary}");
+}
+
+#[test]
 fn a_wiped_site_that_owes_an_answer_does_not_stall_a_study_that_needs_it() {
     assert_finishes_by(Script::WipedDebtor, "site: suspended");
 }
