@@ -53,6 +53,16 @@ The second run is shorter, and the first also rose faster early on (1.6 and 3.5 
 Most of it is freed memory that the allocator keeps. At version 8,856, glibc's `malloc_stats` showed 14 MB in use of a follower's 36, and 20 of the leader's 63. `malloc_trim` gave back only 4 and 15 MB.
 In the second run, the bytes in use also rose, by about 2 kB a version from 2,153 to 2,979. They include the threads' caches, and we have not explained them. The leader's live blocks under `heaptrack` came to 3.04 MB at both version 3,299 and 3,458.
 
+**Most of the rise is the allocator's, and slows down.** We later ran three sites with 24 parameters twice, with glibc limited to our usual 16 heaps and to one. This is a follower's anonymous memory in MB:
+
+| Version | 500 | 1,000 | 2,000 | 3,000 | 4,000 |
+|---|---|---|---|---|---|
+| 16 heaps | 14 | 19 | 28 | 37 | 39 |
+| One heap | 11 | 12 | 13 | 14 | |
+
+Near version 3,000, most of the 16 heaps had grown to about 2 MiB, which is the free space that we let each keep. The rise then fell from 9 kB a version to 2 or 3. With one heap it was 1.3 kB. We did not adopt that, since all threads would share a lock to save some 30 MB, and memory would still grow.
+Two profiles of one leader, at versions 500 and 1,500, differ by 811 live bytes a version. About 390 are the record of opened sums, 130 its copy in the snapshot, 230 the stores' lists of files, and 74 the list of versions. So nothing else leaks, and the Merkle tree below would by itself remove under a tenth of the growth. A year of ten-minute rounds adds about 40 MB of live memory.
+
 **What still grows.**
 
 - The list of versions, by about 37 bytes each in every snapshot, which a node writes after rounds end. A rule that deletes versions does not shorten it.
