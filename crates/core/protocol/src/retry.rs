@@ -111,8 +111,9 @@ impl fmt::Display for RetryWait {
         f.write_str(match changed_terms {
             None => "",
             Some(ChangedTerms::Weights) => {
-                "Since a sum was opened on this model, a site has declared other samples, or has got a new key, which \
-                 changes its blur. The same sites' sum would differ from that one by this site's update. If only its \
+                "Since a sum was opened on this model, a site has declared other samples, counts for more or less under \
+                 another cap on weights, or has got a new key, which changes its blur. \
+                 The same sites' sum would differ from that one by this site's update. If only its \
                  samples have changed, the study goes on by itself once it declares the earlier number again. "
             }
             Some(ChangedTerms::IdleSites) => {

@@ -233,10 +233,7 @@ impl OpenedSums {
     /// If it has gone back to its first model, they are those of its first step.
     pub fn kept_sites(&self, charter: &Charter) -> Option<&SiteSet> {
         let has_saved = self.eras.len() > 1;
-        let sites = match self.newest().checked_sub(1) {
-            Some(before) => self.eras[before].opened.get(self.origin().sum as usize),
-            None => self.eras[0].opened.last(),
-        };
+        let sites = if self.newest() == 0 { self.eras[0].opened.last() } else { self.sites_of_origin() };
         sites.filter(|_| has_saved && charter.keeps_its_sites())
     }
 
@@ -273,6 +270,10 @@ impl OpenedSums {
 
     fn origin(&self) -> Origin {
         self.origin_of(self.setbacks.len() - 1)
+    }
+
+    fn sites_of_origin(&self) -> Option<&SiteSet> {
+        self.eras[self.newest().checked_sub(1)?].opened.get(self.origin().sum as usize)
     }
 
     fn origin_of(&self, index: usize) -> Origin {

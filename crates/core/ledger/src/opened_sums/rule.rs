@@ -116,8 +116,8 @@ impl OpenedSums {
         charter: &Charter,
         roster: &'a Roster,
     ) -> Rule<&'a Name> {
-        // A study that keeps its sites has a rule before any sum, and that too must allow for idle sites.
-        if era.opened.is_empty() && self.refused.is_none() {
+        // A study that keeps its sites has a rule before any sum, and that too must allow for weights and idle sites.
+        if era.opened.is_empty() && !charter.keeps_its_sites() {
             return rule;
         }
         let next_weight = |site| weight_in(weights, site).or_else(|| self.weights.dealt.get(&site).copied());

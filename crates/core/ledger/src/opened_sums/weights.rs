@@ -192,7 +192,8 @@ impl OpenedSums {
     }
 
     /// The same where the sites for which the cap changed are in an earlier sum on this model. They can hide what the two
-    /// caps differ by, which the gate must confirm.
+    /// caps differ by, which the gate must confirm. The very sites of the last version get its cap even if they then need a
+    /// waiver, since any other would show a site to every reader.
     fn restore_cap_beside_opened_sums(
         &mut self,
         then: Option<u32>,
@@ -203,14 +204,16 @@ impl OpenedSums {
         let (now, versions) = (self.weight_cap(), self.setbacks.len());
         let weights = Vec::from_iter(sum.weights.values().copied());
         let (sites, era) = (SiteSet::from_iter(sum.weights.keys().copied()), &self.eras[self.newest()]);
-        if *self.weights.fall_undone_at == Some(versions)
+        if *self.weights.fall_undone_at == Some(versions) && self.is_waived_for_all(charter, roster)
             || (0..era.opened.len()).any(|sum| era.opened[sum] == sites && era.has_updates(sum))
             || !charter.should_keep_cap(then, now, &weights, sum.idle)
         {
             return false;
         }
         self.newest_era().weight_cap = then;
-        if !self.rule(sum.outlook(), charter, roster).allows(sum.sites) {
+        if self.sites_of_origin() != Some(&sites)
+            && !self.rule(sum.outlook(), charter, roster).allows(sum.sites)
+        {
             self.newest_era().weight_cap = now;
             return false;
         }

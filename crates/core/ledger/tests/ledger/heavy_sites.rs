@@ -49,6 +49,14 @@ fn the_cap_does_not_rise_if_that_would_show_a_heavy_site() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: cap-stays-low")]
+fn a_cap_that_was_needed_from_the_first_version_on_rises_once_all_sites_are_there() {
+    let mut rig = long_study(7, 4, |_| {});
+    caps_of(&mut rig, &[&JUST_BALANCED[..4], &JUST_BALANCED, &JUST_BALANCED]);
+    assert!(cap(&rig).is_none(), "known issue: cap-stays-low: the heavy site counts for 2 of its 80 samples");
+}
+
+#[test]
 fn one_passing_absence_does_not_lower_the_cap_of_a_lone_heavy_site_for_good() {
     let (mut rig, all) = (long_study(7, 4, |_| {}), &JUST_BALANCED[..]);
     for _ in 0..2 {
@@ -204,6 +212,52 @@ fn a_step_without_the_sites_for_which_the_cap_fell_in_its_first_attempt_has_the_
         ));
         assert_eq!((cap(&rig), flaw_in_the_log(&mut rig)), (None, None));
     }
+}
+
+/// Under the low cap, the step would differ from version 1 only in the first site's weight.
+#[test]
+fn a_waiver_for_the_one_site_for_which_the_cap_fell_does_not_show_another() {
+    const WEIGHTS: [u32; 8] = [2, 1, 1, 1, 1, 1, 1, 100];
+    for goes_back in [false, true] {
+        let mut rig = long_study(8, 7, |_| {});
+        assert!(saves(&mut rig, &WEIGHTS[..7], 0..7));
+        if goes_back {
+            assert!(saves(&mut rig, &WEIGHTS, 0..8));
+            restore(&mut rig, 1);
+            rig.steer(Steering::AllowRetry(rig.waiver(&[])));
+        } else {
+            lose_a_sum(&mut rig, &WEIGHTS, 0..8);
+        }
+        rig.steer(Steering::AllowRetry(rig.waiver(&[7])));
+        assert!((0..2).all(|_| !saves(&mut rig, &WEIGHTS[..7], 0..7)));
+        assert!(matches!(wait(&rig, 0..7), Some(RetryWait::Sites { exposed, .. }) if exposed == [name(0)]));
+        rig.steer(Steering::AllowRetry(rig.waiver(&[0])));
+        assert!(saves(&mut rig, &WEIGHTS[..7], 0..7));
+        assert_eq!((cap(&rig), flaw_in_the_log(&mut rig)), (None, None));
+    }
+}
+
+/// Without it the others are lopsided, and the cap falls only under a waiver for all.
+#[test]
+fn with_named_sums_status_asks_for_a_waiver_that_helps_if_a_heavy_site_is_online_and_keeps_failing() {
+    const WEIGHTS: [u32; 7] = [80, 60, 2, 2, 2, 2, 100];
+    let mut rig = long_study(7, 4, |charter| {
+        charter.sums = serde_json::from_str(r#"{"patients": {"limit": 1000.0, "shape": []}}"#).unwrap();
+    });
+    rig.proves = false;
+    caps_of(&mut rig, &[&WEIGHTS]);
+    for _ in 0..2 {
+        deal(&mut rig, &WEIGHTS);
+        rig.send_withdrawals(6..7);
+        rig.order(Decision::Abort(AbortReason::RetryRule));
+    }
+    let Some(RetryWait::Sites { exposed, .. }) = wait(&rig, 0..7) else { panic!("no wait") };
+    let named = Vec::from_iter((0..7).filter(|&site| exposed.contains(&name(site))));
+    rig.steer(Steering::AllowRetry(rig.waiver(&named)));
+    deal(&mut rig, &WEIGHTS);
+    abort_as_lopsided(&mut rig, 0..6);
+    deal(&mut rig, &WEIGHTS);
+    assert_eq!(save(&mut rig, 0..6), Some(2));
 }
 
 /// The same sites are counted in every version, and only the first one's weight would differ.
