@@ -61,7 +61,7 @@ def retry(trainers: str, event: str) -> tuple[float, bool, bool]:
         records, labels = RNG.normal(size=(RECORDS, FEATURES)), RNG.integers(2, size=RECORDS)
         for attempt, model in enumerate(updates[:, site]):
             is_struck = (site, attempt) == (0, 1)
-            if event == "idle twice" and site == 0 or event == "idle by turns" and site == attempt:
+            if (event, site) in (("idle twice", 0), ("idle by turns", attempt)):
                 continue
             if event == "a record" and is_struck:
                 records[0] = RNG.normal(size=FEATURES)
