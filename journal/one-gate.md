@@ -51,13 +51,15 @@ Going back to before an upgrade now needs a waiver with names. A lost sum at the
 
 ## Which waits are needless
 
-We sorted the first wait for a waiver with names in each of 1,500 histories by the cause that `status` gave.
+We sorted the first wait for a waiver with names in each of the 10,000 histories by the cause that `status` gave. The root then signs, and the attacker goes on. Each cell has how many histories waited, and in how many of those a named site was later isolated.
 
 | Cause | 3 sites | 5 sites | 12 sites | Why it stays |
 |---|---|---|---|---|
-| Going back over a step that clipped some sites | 216 | 167 | 80 | Nobody can tell whether the rate has changed, since `task.step` has. A changed rate gives the clipped sites' part |
-| A changed weight | 111 | 109 | 52 | The earlier weights would give another mean than the sites have declared |
-| An idle site | 6 | 133 | 68 | The nodes cannot tell whether the same site is idle. [A secret word](bug-idle-sites-swap.md) could show that, and has not been built |
+| Going back over a step that clipped some sites | 1,351 and 451 | 916 and 699 | 428 and 341 | Nobody can tell whether the rate has changed, since `task.step` has. A changed rate gives the clipped sites' part |
+| A changed weight | 743 and 743 | 743 and 669 | 358 and 324 | The earlier weights would give another mean than the sites have declared |
+| An idle site | 84 and 38 | 989 and 805 | 524 and 445 | The nodes cannot tell whether the same site is idle. [A secret word](bug-idle-sites-swap.md) could show that, and has not been built |
+
+So 4,515 of the 6,136 histories that waited did show a site once they were allowed to. The sites in these histories never change their rate, which makes many waits in the first row needless in fact. But the nodes would see the same if the rate had changed by a hundredth.
 
 So these histories wait about as often as before: 65%, 80% and 39% of the 10,000 ask for a waiver with names. We removed three waits that they hardly have: after [a step of zeros](bug-step-of-zeros.md), after [a scoring round](bug-scoring-round-binds-training.md) that is extended, and under [a norm that clips nobody or everybody](bug-other-training-shows-the-clipped.md).
 Going back past the upgrade still waits, because 0.4.0 never counted idle sites.
