@@ -166,8 +166,8 @@ fn a_fall_for_a_sum_without_updates_does_not_outlast_that_sum() {
             assert!(rig.review().is_ok());
         }
         match (is_scoring, is_lost) {
-            (_, true) => _ = rig.order(Decision::Abort(AbortReason::TooFewShares)),
-            (true, false) => _ = rig.send_releases(0..7).order(Decision::Score(None)),
+            (_, true) => rig.order(Decision::Abort(AbortReason::TooFewShares)),
+            (true, false) => rig.send_releases(0..7).order(Decision::Score(None)),
             (false, false) => _ = rig.save_opened_sum(),
         }
         set_rounds(&mut rig, 99);
