@@ -1,8 +1,8 @@
 # SCAFFOLD's ranks overwrote the control that was counted
 
-**Who found it.** An independent test of the clients (ZC6).
+**Who found it.** An independent test of the clients (ZC6, ZC18).
 
-**How it showed.** Two ranks shared one `folder`, and their gradients differed by noise, as they do with dropout. The model's distance from the pooled fit grew to 0.13 in 50 versions, where the untrained model has 0.16.
+**How it showed.** Two ranks shared one `folder`, and their gradients differed by noise, as they do with dropout. The model's distance from the pooled fit grew to 0.13 in 50 versions, where the untrained model has 0.16. After going back, each rank also drew other noise for the restart, so the site withdrew from every round.
 
 **The cause.** Rank 0's control was sent, but the last rank's was stored. The next round thus took a control out of the total that had never been added.
 
