@@ -77,9 +77,12 @@ pub fn all_on_disk(kit: &Path) -> io::Result<BTreeSet<PathBuf>> {
 /// Lists a folder, unless it is the last that is listed for its study. One that is new under an old name gets a second line.
 /// Several agents may start at once, so the line is appended in one write.
 pub fn add(kit: &Path, new: &StateFolder) -> io::Result<()> {
-    let is_listed = last_listed(kit, &new.study)?.as_ref() == Some(new);
-    // Without a time of birth, a new folder may have the inode of one that was deleted.
-    if (new.born.is_some() || is_state_folder(&new.folder)) && is_listed {
+    let is_listed = match new.born {
+        Some(_) => last_listed(kit, &new.study)?.as_ref() == Some(new),
+        // Without a time of birth, a new folder may have the inode of one that was deleted.
+        None => is_state_folder(&new.folder) && in_kit(kit)?.contains(new),
+    };
+    if is_listed {
         return Ok(());
     }
     let mut file = open_in_kit(&kit.join(FILE), File::options().append(true))?;
@@ -116,9 +119,10 @@ impl Seen {
 /// Whether a trainer is running that started before this folder was listed. Later lines concern other agents.
 pub fn has_unaware_trainer(kit: &Path, state: &StateFolder) -> io::Result<bool> {
     let Some(Seen { file, .. }) = Seen::now(kit)? else { return Ok(false) };
-    let Some(line) = io::read_to_string(&file)?.rfind(&serde_json::to_string(state)?) else {
-        return Ok(false);
-    };
+    let (list, own) = (io::read_to_string(&file)?, serde_json::to_string(state)?);
+    // With a time of birth, equal lines name the same folder, which has been hidden since the first.
+    let line = if state.born.is_some() { list.find(&own) } else { list.rfind(&own) };
+    let Some(line) = line else { return Ok(false) };
     Ok(lock_range(&file, libc::F_OFD_GETLK, libc::F_WRLCK, line as u64, 1)? != libc::F_UNLCK)
 }
 
