@@ -34,6 +34,10 @@ struct World {
     backups: BTreeMap<u64, BTreeSet<u64>>,
     /// The figures of the versions that the study has not gone back over.
     figures: BTreeMap<u64, f64>,
+    /// Those that it had when it went back, by its newest version then. Going back again can take them up.
+    left: BTreeMap<u64, BTreeMap<u64, f64>>,
+    /// The best versions that it has had since the latest save.
+    given_up: Vec<u64>,
     /// The first of the last versions, as of the latest save. Going back adds a version and deletes none for that.
     first_of_the_last: u64,
 }
@@ -45,8 +49,14 @@ impl World {
         let mut rig = Rig::signed(INVITED, QUORUM, |charter| charter.best = Some(rule));
         let target = Target { loss_millionths: Some(100_000), ..Target::default() };
         rig.steer(Steering::Amend(Settings { rounds: 999, target, ..study(&rig).settings().clone() }));
-        let mut world =
-            Self { rig, backups: BTreeMap::new(), figures: BTreeMap::new(), first_of_the_last: 0 };
+        let mut world = Self {
+            rig,
+            backups: BTreeMap::new(),
+            figures: BTreeMap::new(),
+            left: BTreeMap::new(),
+            given_up: Vec::new(),
+            first_of_the_last: 0,
+        };
         world.give_the_rule();
         world
     }
@@ -65,8 +75,11 @@ impl World {
             4 => {
                 let kept = Vec::from_iter(kept(&self.rig));
                 let earlier = kept[rng.random_range(0..kept.len())];
+                self.left.insert(self.rig.version(), self.figures.clone());
+                self.given_up.extend(study(&self.rig).best().map(|best| best.version));
                 assert_eq!(self.rig.steer(Steering::Restore(self.rig.restoration(earlier))), Outcome::Done);
                 self.rig.steer(Steering::AllowRetry(self.rig.waiver(&[])));
+                self.figures = self.left.range(earlier..).next().unwrap().1.clone();
                 self.figures.retain(|&version, _| version <= earlier);
             }
             5 => {
@@ -84,6 +97,7 @@ impl World {
 
     fn save(&mut self, figure: f64) {
         self.figures.insert(self.rig.version(), figure);
+        self.given_up.clear();
         self.rig.play_until(Stage::Unmask);
         self.rig.send_releases(0..INVITED);
         let new = edited(self.rig.numbered_version(), |it| it.metrics = Some(loss(figure)));
@@ -120,7 +134,7 @@ impl World {
             _ => None,
         });
         let mut reasons = BTreeSet::from_iter(by_the_rule.map(|it| it.number).chain(best).chain(at_target));
-        reasons.extend(self.backups.values().flatten());
+        reasons.extend(self.backups.values().flatten().chain(&self.given_up));
         assert!(reasons.is_subset(&kept), "seed {seed}: {reasons:?} are needed, and {kept:?} are kept");
         // A backup also holds the version after those that it lists, in case its snapshot is taken late.
         assert!(kept.len() <= reasons.len() + self.backups.len(), "seed {seed}: {kept:?} for {reasons:?}");

@@ -36,6 +36,15 @@ fn patience_runs_out_neither_early_nor_late() {
             min_delta: 0.0,
         };
         let mut story = Story::new();
+        // Only figures of the same sites use up the patience at once.
+        *story.event("1 accept d") = accepted(1, "c");
+        story.insert_before("1 seal", accepted(1, "e"));
+        for label in ["1 seal", "1 save"] {
+            let (Event::Sealed { sites, .. } | Event::Saved { sites, .. }) = story.event(label) else {
+                unreachable!()
+            };
+            *sites = ["a", "b", "c", "e"].map(name).into();
+        }
         for (label, loss) in ["1 save", "3 save"].into_iter().zip(losses) {
             let Event::Saved { metrics, .. } = story.event(label) else { unreachable!() };
             let provenance = json!({
