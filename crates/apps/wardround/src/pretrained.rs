@@ -67,8 +67,8 @@ impl Original {
         download_weights(client, version, &weights, progress).await?;
         let header = header_of(&weights).with_context(trouble)?;
         ensure!(
-            !header.layout().tensors().iter().any(|it| it.name.contains(".modules_to_save.")),
-            "the study's PEFT network trains whole modules too, which PEFT loads only under other names; fetch the version \
+            self.would_find_adapters(&header)?,
+            "the study's PEFT network has tensors that `from_pretrained` loads only under other names; fetch the version \
              without --like, load it with `load_state_dict`, and call `save_pretrained`"
         );
         let is_wrapped = header.layout().tensors().iter().any(|it| it.name.starts_with("base_model.model."));
@@ -93,6 +93,19 @@ impl Original {
             copy.finish()?;
         }
         fs::rename(draft.path(), &out).and_then(|()| fs::File::open(parent)?.sync_all()).with_context(trouble)
+    }
+
+    /// PEFT renames tensors as it saves them. It loads a network's own names only if they differ in the word `default`.
+    fn would_find_adapters(&self, version: &Header) -> Result<bool> {
+        let names = |header: &Header| {
+            let plain = |name: &str| name.replace(".default", "").trim_end_matches(".weight").to_owned();
+            BTreeSet::from_iter(header.layout().tensors().iter().map(|it| plain(&it.name)))
+        };
+        let (ours, adapter) = (names(version), self.folder.join("adapter_model.safetensors"));
+        let has = |part| ours.iter().any(|name| name.contains(part));
+        let is_injected = has(".base_layer") && !self.folder.join("adapter_config.json").is_file();
+        let has_its_tensors = !adapter.is_file() || names(&header_of(&adapter)?).is_subset(&ours);
+        Ok(has_its_tensors && !is_injected && !has(".modules_to_save"))
     }
 
     /// Their paths within the folder. Other subfolders stay behind, since they may hold the old weights, or anything else.
