@@ -97,3 +97,19 @@ def test_a_script_that_the_clock_stops_in_the_first_half_of_its_time_is_noted(mo
 @known_issue("one-site-trains-otherwise")
 def test_a_script_that_works_out_a_deadline_and_finishes_just_before_it_is_not_noted(model):
     promise(not is_noted(model, SCRIPT, "now + left()", "now > plan", 10), "it finished, and is noted")
+
+
+IN_A_WORKER = """
+import multiprocessing
+
+for task in wardround.connect(samples=1):
+    child = multiprocessing.get_context("fork").Process(target=train, args=[lambda: task.time_left, task])
+    child.start(), child.join()
+    now = 1080.0
+    task.submit(task.weights)
+"""
+
+
+@pytest.mark.parametrize("stop", ["task.should_stop", "left() < 90", "False"])
+def test_a_worker_that_the_clock_stops_is_noted_when_the_loop_submits(model, stop):
+    assert is_noted(model, IN_A_WORKER, "None", stop, 20) == (stop != "False")

@@ -338,6 +338,31 @@ def test_all_ranks_stop_at_the_same_batch_when_time_is_up_or_the_round_is_cancel
         agent.finish()
 
 
+def test_ranks_that_are_started_inside_a_round_stop_at_the_same_batch(model, tmp_path):
+    """So Lightning's `ddp_fork` and `ddp_spawn` do. Here the time ends between two ranks' questions."""
+    script = f"""
+        import multiprocessing, time, torch.distributed as group
+
+        def work(rank):
+            group.init_process_group("gloo", "file://{tmp_path}/store", rank=rank, world_size=2)
+            answers = [] if rank else [task.should_stop]
+            group.barrier()
+            time.monotonic = lambda: 1e12
+            answers += [task.should_stop for _ in range(1 + rank)]
+            group.barrier()
+            assert answers == [False, True]
+
+        for task in wardround.connect(samples=1):
+            children = [multiprocessing.get_context("fork").Process(target=work, args=[it]) for it in (0, 1)]
+            [it.start() for it in children], [it.join() for it in children]
+            assert [it.exitcode for it in children] == [0, 0]
+            task.submit(task.weights)
+    """
+    with Agent.running(script) as agent:
+        agent.give(model, time_left=1000)
+        assert agent.receive()["kind"] == "update"
+
+
 def test_a_rank_with_more_batches_is_answered_while_the_others_wait_for_it(model):
     script = """
         for task in wardround.connect(samples=1, sharded=True):

@@ -1,0 +1,65 @@
+"""What the child processes of a loop must share about the end of their training."""
+
+from __future__ import annotations
+
+import contextlib
+import multiprocessing.reduction
+import os
+import sys
+from enum import IntEnum
+from typing import Any
+
+from ._turns import nameless_file
+
+
+class Mark(IntEnum):
+    WAS_STOPPED = 0
+    HAS_READ_THE_CLOCK = 1
+
+
+class Marks:
+    """Flags in a file without a name. A child may train, while the loop's process submits."""
+
+    def __init__(self, file: int | None) -> None:
+        self._file = file
+
+    @staticmethod
+    def new(*, has_deadline: bool) -> Marks:
+        return Marks(nameless_file() if has_deadline else None)
+
+    def add(self, mark: Mark) -> None:
+        if self._file is not None:
+            os.pwrite(self._file, b"\1", mark)
+
+    def __contains__(self, mark: Mark) -> bool:
+        return self._file is not None and os.pread(self._file, 1, mark) == b"\1"
+
+    def __del__(self) -> None:
+        if self._file is not None:
+            os.close(self._file)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """Lets `multiprocessing` hand a task to a process that it spawns, or to a pool."""
+        if self._file is None:
+            return Marks, (None,)
+        return _received, (multiprocessing.reduction.DupFd(self._file),)
+
+
+def _received(duplicate: Any) -> Marks:
+    return Marks(duplicate.detach())
+
+
+def agree_in_group(key: str, proposed: bool) -> bool:
+    """If the children are ranks of PyTorch, as under `ddp_spawn`, the first to ask fixes the answer."""
+    distributed = sys.modules.get("torch.distributed")
+    if (
+        distributed
+        and distributed.is_available()
+        and distributed.is_initialized()
+        and distributed.get_world_size() > 1
+    ):
+        # The store ends with rank 0, and then nobody is left to agree with.
+        with contextlib.suppress(RuntimeError):
+            store = distributed.distributed_c10d._get_default_store()
+            return bool(store.compare_set(f"wardround/{key}", "", str(proposed)) == b"True")
+    return proposed
