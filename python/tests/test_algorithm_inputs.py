@@ -133,3 +133,16 @@ def test_the_gaps_of_a_categorical_are_missing_in_a_frame_of_whole_numbers():
     frame = pd.DataFrame({0: [1, 2], 1: pd.Categorical([3, None])})
     for values in frame, frame.to_numpy(), frame.to_numpy().astype(np.float32):
         assert to_floats(values, missing=-1).tolist() == [[1, 3], [2, -1]]
+
+
+def test_a_matrix_that_is_not_symmetric_is_no_hessian():
+    sign(regression.terms(2))
+    regression.newton(lambda beta: (1 - beta, np.array([[4e12, 1.5], [1.6, 1]])), samples=9)
+    with pytest.raises(ValueError, match="not symmetric"):
+        regression.newton(lambda beta: (1 - beta, np.array([[4, 1.5], [0, 1]])), samples=9)
+
+
+def test_a_series_trains_alone_on_its_first_run():
+    wardround.save_model({"w": np.ones(2)}, "first-1.safetensors")
+    sign({"runs": 2, "model": "first-{run}.safetensors"})
+    assert next(wardround.connect(samples=1)).weights["w"].tolist() == [1, 1]

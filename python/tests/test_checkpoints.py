@@ -120,6 +120,29 @@ def test_a_peft_network_is_not_written_like_its_base(tmp_path, name):
         assert not Path("x").exists()
 
 
+@pytest.mark.parametrize("name", ["q.base_layer.weight", "q.lora_A.sepsis.weight", "q.lora_A.default.weight"])
+def test_only_an_adapter_that_peft_would_load_is_written_as_a_folder(tmp_path, name):
+    zeros = np.zeros(4, np.float32)
+    if "base_layer" in name:
+        write_shards()
+    else:
+        Path("net").mkdir()
+        Path("net/adapter_config.json").write_text("{}")
+        safetensors.numpy.save_file({"q.lora_A.weight": zeros}, "net/adapter_model.safetensors")
+    with Scripted(tmp_path) as scripted:
+        scripted.open()
+        assert scripted.sign({name: zeros})
+        scripted.operate("study start study.toml --charter charter.json")
+        scripted.attempt("model get --kit operator --like net --out x")
+        assert Path("x").exists() == ("default" in name)
+
+
+def test_a_tensor_with_a_name_like_those_of_the_sums_is_not_dropped(tmp_path):
+    with Scripted(tmp_path) as scripted:
+        scripted.open()
+        assert not scripted.sign({"w": np.zeros(4, np.float32), "wardround.sumsx": np.zeros(4, np.float32)})
+
+
 def test_a_folder_like_the_original_keeps_its_modules_and_loads_in_the_versions_type(tmp_path):
     write_shards()
     configuration = '{"dtype": "%s", "limit": Infinity, "text": {"torch_dtype" : "%s"}, "name": "bfloat16"}'

@@ -100,3 +100,8 @@ def test_a_model_that_is_loaded_and_saved_keeps_the_ties_that_still_hold():
     loaded["d"] += 1
     wardround.save_model(loaded, "m")
     assert read("m").ties == {"b": "a"}
+
+
+def test_no_figure_is_exported_under_the_name_of_another(tmp_path):
+    with pytest.raises(ValueError, match="`age/mean`"):
+        export.to_csv([{"study": "s", "version": 1, "age": {"mean": 27}, "age/mean": 77}], tmp_path / "a.csv")

@@ -51,6 +51,8 @@ def tasks_alone(samples: int) -> Iterator[Task]:
     _say(f"no site agent started this script, so it trains alone on {path}, for {rounds} rounds")
     _say("its steps are not checked against max_abs_update here, as they are by `wardround dev`")
     nothing = Model({"nothing": np.zeros(1, np.float32)}, has_order=False)
+    if "runs" in study and "model" in study:
+        study["model"] = study["model"].replace("{run}", "1")
     return _tasks(study, read(path.parent / study["model"]) if "model" in study else nothing, rounds, samples)
 
 

@@ -31,7 +31,7 @@ _TABLE = Kind("an exported history", rb"([^,\n{]+,)*version,", ".csv")
 
 def to_csv(history: History, path: str | os.PathLike[str]) -> None:
     """A row for each version and a column for each number, such as `confusion/0/1` or `age/mean`."""
-    rows = [dict(_cells(row)) for row in history]
+    rows = [_columns(row) for row in history]
     text = io.StringIO(newline="")
     writer = csv.DictWriter(text, list({column: None for row in rows for column in row}))
     writer.writeheader()
@@ -88,8 +88,17 @@ def main() -> None:
         for write, place in writers.items():
             if place:
                 write(history, place)
-    except (ImportError, OSError) as error:
+    except (ImportError, OSError, ValueError) as error:
         sys.exit(str(error))
+
+
+def _columns(row: Mapping[str, Any]) -> dict[str, Any]:
+    columns: dict[str, Any] = {}
+    for name, value in _cells(row):
+        if name in columns:
+            raise ValueError(f"two figures would both be exported as `{name}`; rename one in the history")
+        columns[name] = value
+    return columns
 
 
 def _cells(value: Any, name: str = "") -> Iterator[tuple[str, Any]]:
@@ -107,7 +116,7 @@ def _points(history: History) -> Iterator[tuple[str, float, int]]:
         # The number jumps after a restore from a backup.
         if "evaluated_version" in (row.get("provenance") or {}):
             step = row["provenance"]["evaluated_version"]
-        for name, value in _cells(row):
+        for name, value in _columns(row).items():
             is_about_figures = re.match(r"(by_site/[^/]+/)?provenance/", name)
             if name not in ("study", "version", "scored_version") and not is_about_figures:
                 yield name, float(value), step

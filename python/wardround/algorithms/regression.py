@@ -77,8 +77,16 @@ def newton(
     def along(start: Floats, step: Floats) -> Callable[[float], float]:
         return lambda fraction: log_likelihood(start + fraction * step) if log_likelihood else 0.0
 
+    def checked(beta: Floats) -> tuple[Floats, Floats]:
+        score, hessian = derivatives(beta)
+        # Finite differences and float32 leave a Hessian slightly unsymmetric.
+        sizes = np.sqrt(np.abs((matrix := np.asarray(hessian)).diagonal()))
+        if (np.abs(matrix - matrix.T) > 1e-3 * np.outer(sizes, sizes) + 1e-3 * np.abs(matrix)).any():
+            raise ValueError("the matrix from `derivatives` is not symmetric; return the negative Hessian")
+        return score, hessian
+
     for task in wardround.connect(samples=samples):
-        _newton.advance(task, derivatives, along)
+        _newton.advance(task, checked, along)
 
 
 def result(model: wardround.Weights, pooled: wardround.Pooled) -> Fit:

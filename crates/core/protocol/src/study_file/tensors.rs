@@ -1,6 +1,6 @@
 //! The keys of `study.toml` that choose which tensors are averaged: `trainable`, `frozen` and `local`.
 
-use wardround_model::{BadSums, Base, BaseError, ModelError, TensorTerms};
+use wardround_model::{BadSums, Base, BaseError, ModelError, TensorTerms, is_pooled};
 use wardround_privacy::Unit;
 
 use super::{Definition, StudyFile};
@@ -36,6 +36,8 @@ pub enum BadTensors {
          correct it or remove it"
     )]
     NoVariance(String),
+    #[error("the first model's tensor `{0}` has a name that is reserved for named sums; rename it")]
+    ReservedName(String),
     #[error(
         "in running_means, `{0}` is a variance, or no vector of the first model; correct it or remove it"
     )]
@@ -141,6 +143,12 @@ impl StudyFile {
             Some(ties) => model.with_ties(ties)?.ok_or(BadTensors::NoTie)?,
             None => model,
         };
+        let is_a_sum = |name: &str| name.starts_with("wardround.sums.") || name == "wardround.sums_sites";
+        if let Some(it) =
+            model.layout().tensors().iter().find(|it| is_pooled(&it.name) && !is_a_sum(&it.name))
+        {
+            return Err(BadTensors::ReservedName(it.name.clone()));
+        }
         self.sums.check()?;
         let model = self.sums.add_to(model)?;
         let model =
