@@ -28,7 +28,7 @@ These are exact chances, with the default colluders. A test holds the formula ag
 | 3,000 | 69% | 128 | 69% |
 
 **What prevents it elsewhere.** Below 128 sites everybody is a holder already, and the threshold must be a majority. Such a study then mostly lacks a quorum for a new round too, so the round waits for its holders and is not lost.
-A round of 3,000 sites would need 464 holders, and so 223 MB of encrypted shares in every node's memory where it has 61 MB. We stop at 420,000 ciphertexts, which is about what `fanout.toml` has tested.
+A round of 3,000 sites would need 464 holders, and so 223 MB of encrypted shares in every node's memory where it has 61 MB. We stop at 420,000 ciphertexts, which is about what `fanout.toml` has tested. [That limit was later raised](bug-too-few-holders.md).
 
 **The cost.** At 300 sites the shares grow from 6.1 to 11.1 MB a round, and 124 holders must confirm and release where 72 did.
 

@@ -115,7 +115,7 @@ impl Rounds {
             quorum: invitation.quorum,
             sites: sites.iter().cloned().collect(),
         });
-        self.open = Some(Round::new(invitation, self.deadline.beyond_quorum, sites, audit.at));
+        self.open = Some(Round::new(invitation, self.deadline.beyond_quorum, sites, audit));
     }
 
     /// Ends the open round, which has made this version from the `counted` sites. They are sorted.
