@@ -6,9 +6,11 @@
 
 **The cause.** The shared control is passed on from version to version, and only its owner can take a part out. The other sites converged to where their gradients cancel the stale one.
 
-**The fix.** Each site stores since which step each note has stood. If drawing the sites at random would leave a note standing for so long in fewer than one version of a thousand, all sites begin afresh. A needless restart costs two slower rounds, and moves no optimum.
+**The fix.** Each site stores since which step each note has stood. If drawing the sites at random would leave a note standing for so long in fewer than one version of a thousand, all sites begin afresh.
 Restarting whenever a site is missing would have turned every study that draws its sites into plain averaging.
 
-**The test.** `test_scaffold_forgets_the_control_of_a_site_that_has_left` in [`test_algorithms.py`](../python/tests/test_algorithms.py).
+A test of this fix (QK4) found that it threw a converged model 0.10 off when a site missed the last seven versions. The restart's round had no corrections, and the model then moved towards the other sites' fit. That round now repeats the last corrections. And a control stays if the pooled gradient was below a tenth of a site's own when it was sent, since it is then nearly the right one. We chose the tenth by reasoning: the error that it leaves is about a tenth of the distance between the fits with and without that site.
 
-**The cost.** One more small file in the folder. The stale gradient still counts for a few versions: five if one site of eight is missing, and about a hundred if a study draws ten sites of a hundred.
+**The tests.** `test_scaffold_forgets_the_control_of_a_site_that_has_left` and the one after it, in [`test_algorithms.py`](../python/tests/test_algorithms.py).
+
+**The cost.** Two more files in the folder, of which one is as large as a control. The stale gradient still counts for a few versions: five if one site of eight is missing, and about a hundred if a study draws ten sites of a hundred.

@@ -7,6 +7,7 @@
 **The cause.** Rank 0's control was sent, but the last rank's was stored. The next round thus took a control out of the total that had never been added.
 
 **The fix.** Only rank 0 adds a control, and writes into the folder itself. Another rank reads that one, and keeps its own in a subfolder in case it runs on another machine.
+A test of this fix found that rank 1 could make the folder readable by all (QK7), and that ranks disagreed if only rank 0 lacked its control (QK5). The folder is now made first, and every rank falls back on the same copy.
 
 **The test.** `test_scaffold_keeps_the_control_that_was_counted_if_ranks_share_its_folder` in [`test_ranks.py`](../python/tests/test_ranks.py).
 

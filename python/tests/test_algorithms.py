@@ -162,6 +162,16 @@ def test_scaffold_forgets_the_control_of_a_site_that_has_left(patients):
     np.testing.assert_allclose(model["beta"], ridge, rtol=0, atol=1e-6)
 
 
+def test_scaffold_stays_at_the_optimum_if_a_site_misses_the_last_versions(patients):
+    keys = {"model": {"beta": np.zeros(14)}, "max_abs_update": 1, "max_samples": 10**6, "rounds": 70}
+    keys |= {"accepted_risks": ["changing_sites"], "clip_norm": "none"}
+    script = SCAFFOLD.replace("task.round % 4 + 1 != site", "site != 1 or task.version < 60")
+    model, _, _ = run(script, patients, keys | scaffold.terms(14, SITES))
+    inputs, _, labels = joined(patients)
+    ridge = np.linalg.solve(inputs.T @ inputs + len(labels) * np.eye(14), inputs.T @ labels)
+    np.testing.assert_allclose(model["beta"], ridge, rtol=0, atol=1e-6)
+
+
 def test_boosted_trees_are_those_that_xgboost_grows_on_the_pooled_records(stays):
     """TREES=200x6 grows a whole forest, which must also score as one from XGBoost's own bins does."""
     count, depth = map(int, os.environ.get("TREES", "8x3").split("x"))

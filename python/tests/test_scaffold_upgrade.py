@@ -15,19 +15,31 @@ class Pooled(dict):
     sites = 3
 
 
-def answer(folder, total=TOTAL, round=5):
+def answer(folder, total=TOTAL, round=5, rank=0):
     sent, array = {}, {"shape": [5], "limit": 1e9}
     task = SimpleNamespace(study="a", version=4, step=4, round=round, add=sent.update)
-    task._adds_up_ranks, task._rank, task._is_cut_short = False, 0, False
+    task._adds_up_ranks, task._rank, task._is_cut_short = False, rank, False
     task.sums = {"control": array, "control_change": array}
     task.pooled = None if total is None else Pooled(control=3 * total, control_change=np.zeros(5))
-    scaffold.correction(task, [1.0], samples=10, site=0, folder=folder)
+    task.correction = scaffold.correction(task, [1.0], samples=10, site=0, folder=folder)
     return task, sent
 
 
 def next_total(folder):
     """What the sites get next, if only site 0 has upgraded and no gradient changes."""
     return TOTAL + answer(folder)[1]["control_change"] + [0, 0, 0, 1, 1]
+
+
+def test_the_round_in_which_all_begin_afresh_is_corrected_like_the_one_before(tmp_path):
+    np.save(tmp_path / "control-4.npy", [10.0, 10, 4, 0, 0])
+    assert [answer(tmp_path, total)[0].correction for total in (TOTAL, -TOTAL)] == [1, 1]
+
+
+def test_the_folder_is_private_whichever_rank_makes_it_and_ranks_agree_if_one_lacks_its_control(tmp_path):
+    answer(folder := tmp_path / "controls", rank=1)
+    assert folder.stat().st_mode & 0o777 == 0o700
+    np.save(folder / "rank-1/control-4.npy", [50.0, 10, 4, 0, 0])
+    assert [answer(folder, rank=rank)[0].correction for rank in (0, 1)] == [-3, -3]
 
 
 def test_trials_leave_a_running_studys_control_alone_and_a_site_that_lacks_it_says_so(tmp_path):

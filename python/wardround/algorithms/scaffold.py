@@ -5,13 +5,14 @@ that names that control, so a site whose update was lost knows that, and the two
 
 A site may lack the control that its note names, as it does after the study has gone back. It then makes
 all notes negative, and in the next round all sites begin their controls afresh. Only its owner can take a
-control out of the total, so they do the same once a site has stayed away for long.
+control out of the total, so they do the same once a site has left before the model converged.
 """
 
 from __future__ import annotations
 
 import contextlib
 import hashlib
+import itertools
 import logging
 import math
 import os
@@ -36,6 +37,8 @@ _CONTROL = Kind("a control", b"", ".f64")
 _ROUNDS = 10**6
 # In so few versions do the sites begin afresh only because one of them has not been drawn.
 _NEEDLESS_RESTARTS = 1e-3
+# A model is far off the optimum while the pooled gradient is above this share of a site's own.
+_FAR_OFF = 0.1
 
 
 def terms(parameters: int, sites: int, limit: float = 1e9) -> dict[str, Any]:
@@ -70,15 +73,16 @@ def correction(
     note = round(total[notes + site])
     new_note = _new_note(task, limit, unlike=note)
     old = _load(_path(folder, note), notes) if note else np.zeros(notes)
-    if task._rank:
-        # Rank 0's control is the one that counts. Another rank needs its own only if it cannot read that.
-        folder = Path(folder, f"rank-{task._rank}")
-        old = _load(_path(folder, note), notes) if old is None else old
+    # Rank 0's control is the one that counts. The other ranks' serve only where that cannot be read.
+    copies = (_load(_path(it, note), notes) for it in sorted(Path(folder).glob("rank-*")))
+    own = next((it for it in itertools.chain([old], copies) if note and it is not None), new)
+    Path(folder).mkdir(0o700, parents=True, exist_ok=True)
+    folder = Path(folder, f"rank-{task._rank}" if task._rank else "")
     _store(new, _path(folder, new_note), keeping=_path(folder, note) if task.pooled else None)
     # Its update is then unlike the one that it may have sent for this model before.
     task._is_cut_short |= old is None and not task._rank
     change = np.zeros(length)
-    if _has_a_site_left(task, total[notes:], Path(folder, "notes.f64")) or old is None:
+    if _has_a_stale_control(task, total, slope, folder / "notes.f64") or old is None:
         cause = f"{folder} lacks its control" if old is None else "a site has stayed away"
         log.warning("at version %d, %s, so all sites begin afresh", task.version, cause)
         # Nobody uses this total. Without noise it could show one site's part.
@@ -96,9 +100,13 @@ def correction(
         # A round in which nobody moves is saved. But the aborts may have another cause, and a step of zeros
         # may itself be refused, so the two kinds of attempt take turns.
         return -slope
-    own = old if note and old is not None else new
-    shared = total[:notes] if total[notes - 1] else own
-    return np.asarray(shared[:-1] / shared[-1] - own[:-1] / own[-1])
+    last = folder / "correction.f64"
+    if total[notes - 1]:
+        _write(result := np.asarray(total[: notes - 1] / total[notes - 1] - own[:-1] / own[-1]), last)
+        return result
+    # While all begin afresh, a round without corrections would throw a good model off.
+    kept = _load(last, len(slope)) if task.pooled else None
+    return kept.copy() if kept is not None and kept.shape == slope.shape else np.zeros_like(slope)
 
 
 def _total(pooled: wardround.Pooled, notes: int) -> Floats:
@@ -115,19 +123,23 @@ def _total(pooled: wardround.Pooled, notes: int) -> Floats:
     return total
 
 
-def _has_a_site_left(task: wardround.Task, notes: Floats, path: Path) -> bool:
-    """Whether a note has stood for longer than drawing the sites would explain. `path` says since when."""
-    stored = _load(path, 2 * len(notes))
-    since = np.full(len(notes), float(task.step))
-    if stored is not None and len(stored) == 2 * len(notes):
-        seen, first_seen = stored.reshape(2, -1)
-        since = np.where(seen == notes, np.minimum(first_seen, since), since)
-    _write(np.append(notes, since), path)
+def _has_a_stale_control(task: wardround.Task, total: Floats, slope: Floats, path: Path) -> bool:
+    """Whether a control from far off the optimum has stood for longer than drawing the sites would explain.
+
+    `path` has each note, with the step and the size of the pooled gradient at which it was first seen.
+    """
+    shared, samples, notes = total[: len(slope)], total[len(slope)], total[len(slope) + 1 :]
+    seen = np.array(np.broadcast_arrays(notes, task.step, np.linalg.norm(shared) / max(samples, 1)))
+    if (stored := _load(path, seen.size)) is not None and stored.size == seen.size:
+        before = stored.reshape(seen.shape)
+        seen = np.where((before[0] == notes) & (before[1] <= task.step), before, seen)
+    _write(seen, path)
     holders = np.count_nonzero(notes)
     absent = holders - _contributors.count(task.pooled) if task.pooled else 0
     if not 0 < absent < holders:
         return False
-    versions = task.step - since[notes != 0].min()
+    is_far_off = (notes != 0) & (seen[2] > _FAR_OFF * np.linalg.norm(slope))
+    versions = task.step - seen[1, is_far_off].min(initial=task.step)
     return bool(holders * (absent / holders) ** versions < _NEEDLESS_RESTARTS)
 
 

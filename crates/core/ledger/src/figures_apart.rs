@@ -111,10 +111,17 @@ impl<'a> Comparison<'a> {
             };
             last = Some((earlier.sites, own_sites));
             for occasion in shown.occasions(earlier.version) {
-                self.hide_own_figures(&shown, occasion);
+                if self.counts_compare(&shown, occasion) {
+                    self.hide_own_figures(&shown, occasion);
+                }
                 self.hide_pooled_figures((charter, earlier.sites), own_sites, &shown, occasion);
             }
         }
+    }
+
+    /// A blurred count differs from an exact one whether or not any record has changed.
+    fn counts_compare(&self, shown: &ShownFigures, occasion: Occasion) -> bool {
+        shown.was_blurred(occasion) == self.metrics.is_blurred()
     }
 
     fn hide_own_figures(&mut self, shown: &ShownFigures, occasion: Occasion) {
@@ -144,12 +151,20 @@ impl<'a> Comparison<'a> {
             self.weights.get(site).is_some_and(|&now| now.min(cap) != then.min(cap))
         });
         let reblurred = shown.rekeyed(occasion, &self.keys).filter(|&site| sites.contains(site));
-        let change =
-            |(_, ours, theirs): &(String, Extent, Extent)| Some(ours.records?.abs_diff(theirs.records?));
+        let has_few_new_records = |(name, ours, theirs): &(String, Extent, Extent)| {
+            // A site may be pooled in one round, and shown by itself in the other.
+            let own = self.metrics.by_site.values().filter_map(|it| it.records_of(name));
+            let own = [own.fold(0, u64::saturating_add), shown.all_own_records(name, occasion)];
+            let change = |[now, then]: [u64; 2]| {
+                Some(ours.records?.saturating_add(now).abs_diff(theirs.records?.saturating_add(then)))
+            };
+            [[0; 2], own].into_iter().any(|it| are_few_records(change(it), self.charter))
+        };
+        let counts_compare = self.counts_compare(shown, occasion);
         let has_few_changes = own_sites == [0; 2]
             && (are_few_sites(reweighed.count())
                 || are_few_sites(reblurred.count())
-                || shared.iter().any(|it| are_few_records(change(it), self.charter)));
+                || (counts_compare && shared.iter().any(has_few_new_records)));
         for (name, ours, theirs) in shared {
             let silent = [ours.silent, theirs.silent];
             if has_few_changes
@@ -161,7 +176,8 @@ impl<'a> Comparison<'a> {
                 let sums = self.known_sums.entry(name).or_default();
                 sums.retain(|it| (it.sites, &it.weights) != (sites, &weights));
                 if sums.len() < MOST_COMBINED {
-                    sums.push(KnownSum { sites, weights: weights.clone(), records: theirs.records });
+                    let records = theirs.records.filter(|_| counts_compare);
+                    sums.push(KnownSum { sites, weights: weights.clone(), records });
                     self.shown_sites.extend(&charter.shown_sites);
                     self.cap = self.cap.min(cap);
                 }

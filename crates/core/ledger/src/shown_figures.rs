@@ -17,6 +17,7 @@ pub(crate) struct ShownFigures {
     keys: BTreeMap<u32, Changes<[u8; 8]>>,
     /// The weight that each site has declared. When it changes, so have the site's records.
     weights: BTreeMap<u32, Changes<u32>>,
+    blurred: Changes<bool>,
     evaluated_twice: BTreeSet<u64>,
 }
 
@@ -75,6 +76,15 @@ impl ShownFigures {
         value_at(self.own.get(site)?.get(name)?, occasion)?
     }
 
+    /// The records behind this figure at all the sites that show their own.
+    pub fn all_own_records(&self, name: &str, occasion: Occasion) -> u64 {
+        self.own.keys().filter_map(|site| self.own_records(site, name, occasion)).fold(0, u64::saturating_add)
+    }
+
+    pub fn was_blurred(&self, occasion: Occasion) -> bool {
+        value_at(&self.blurred, occasion) == Some(true)
+    }
+
     /// The last weight that each site had declared by then.
     pub fn weights(&self, occasion: Occasion) -> impl Iterator<Item = (u32, u32)> {
         self.weights.iter().filter_map(move |(&site, changes)| Some((site, value_at(changes, occasion)?)))
@@ -104,6 +114,9 @@ impl ShownFigures {
         let (occasion, none) = (Occasion { version, is_again }, Metrics::default());
         let metrics = metrics.unwrap_or(&none);
         self.evaluated_twice.extend(is_again.then_some(version));
+        if metrics.provenance.is_some() {
+            note_change(&mut self.blurred, occasion, metrics.is_blurred());
+        }
         note_figures(&mut self.pooled, occasion, Extent::of_each(metrics));
         metrics.by_site.keys().for_each(|site| _ = self.own.entry(site.clone()).or_default());
         for (site, figures) in &mut self.own {

@@ -75,6 +75,49 @@ fn a_shown_sites_own_figures_are_hidden_if_it_has_a_few_more_records() {
     assert_eq!(figures, [(311, true, true), (0, false, false), (311, true, true), (400, true, true)]);
 }
 
+#[test]
+fn a_site_that_is_shown_only_once_does_not_cover_a_new_record() {
+    for (more, expected) in [(0, 2), (1, 0)] {
+        let mut rig = for_many_rounds(Rig::sized(12, 4));
+        assert_eq!(shown(&mut rig, 0..8, 0, 0), 2);
+        let by_site = [(name(7).to_string(), metrics(1, 100).into())].into();
+        let logged = save(&mut rig, 0..8, 0, Metrics { by_site, ..metrics(7, 700 + more) });
+        assert_eq!(logged.shown().count(), expected);
+    }
+    let mut rig = for_many_rounds(Rig::sized(12, 4));
+    let by_site = [(name(7).to_string(), metrics(1, 100).into())].into();
+    save(&mut rig, 0..8, 0, Metrics { by_site, ..metrics(7, 700) });
+    assert_eq!([1, 0].map(|more| shown(&mut rig, 0..8, 0, more)), [0, 2]);
+}
+
+#[test]
+fn the_blur_of_an_earlier_count_is_not_taken_for_new_records() {
+    assert_eq!(shown_after_a_blur_of(2, 0), 2);
+}
+
+#[test]
+#[should_panic(expected = "known issue: figures-of-one-model")]
+fn nor_does_it_cover_a_new_record() {
+    assert!(shown_after_a_blur_of(30, 1) == 0, "known issue: figures-of-one-model");
+}
+
+#[test]
+#[should_panic(expected = "known issue: figures-of-one-model")]
+fn a_region_and_the_whole_that_are_each_evaluated_twice_do_not_give_a_new_record() {
+    let mut rig = for_many_rounds(Rig::sized(12, 4));
+    let rounds = [(0..4, 0), (0..8, 0), (0..4, 100), (0..8, 101)];
+    let [earlier @ .., last] = rounds.map(|(sites, more)| shown(&mut rig, sites, 0, more));
+    assert_eq!(earlier, [2; 3]);
+    assert!(last == 0, "known issue: figures-of-one-model");
+}
+
+fn shown_after_a_blur_of(blur: u64, more_records: u32) -> usize {
+    let (mut rig, mut blurred) = (for_many_rounds(Rig::sized(12, 4)), metrics(8, 800 + blur));
+    blurred.provenance.as_mut().unwrap().blurred = true;
+    save(&mut rig, 0..8, 0, blurred);
+    shown(&mut rig, 0..8, 0, more_records)
+}
+
 /// How many of two figures are shown if site 0 has so much less weight and so many more records.
 fn shown(rig: &mut Rig, sites: Range<usize>, less_weight: u32, more_records: u32) -> usize {
     let count = sites.len() as u32;

@@ -97,6 +97,10 @@ impl Metrics {
         self.provenance.as_ref().is_some_and(|it| it.sites.get(name) == Some(&it.counted_sites))
     }
 
+    pub fn is_blurred(&self) -> bool {
+        self.provenance.as_ref().is_some_and(|it| it.blurred)
+    }
+
     /// The names of the pooled figures that are shown.
     pub fn shown(&self) -> impl Iterator<Item = &String> {
         self.provenance.iter().flat_map(|provenance| provenance.sites.keys())
@@ -165,11 +169,15 @@ impl SiteMetrics {
         }
     }
 
-    /// The number of records behind each figure that shows it.
+    /// The number of records behind this figure, if that is shown.
+    pub fn records_of(&self, name: &str) -> Option<u64> {
+        self.provenance.as_ref()?.sites.get(name)?;
+        self.named.get(name).map_or(Some(self.records), |figure| figure.as_ref()?.records())
+    }
+
     pub fn records_of_each(&self) -> BTreeMap<String, u64> {
-        let of = |name| self.named.get(name).map_or(Some(self.records), |figure| figure.as_ref()?.records());
         let shown = self.provenance.iter().flat_map(|provenance| provenance.sites.keys());
-        shown.filter_map(|name| Some((name.clone(), of(name)?))).collect()
+        shown.filter_map(|name| Some((name.clone(), self.records_of(name)?))).collect()
     }
 
     pub fn hide_all(&mut self) {
