@@ -8,7 +8,7 @@ from collections.abc import Iterator
 
 import pytest
 
-from alliance import NODES, command, free_port
+from alliance import NODES, SITES, command, free_port
 from cluster import TIMEOUT_S, wait_for
 from mishaps import UNPRIVILEGED, Mishaps, damage_contents, flip_a_bit
 
@@ -191,6 +191,27 @@ def test_a_backup_gives_up_on_a_silent_archive_and_can_be_restored(mishaps):
     shutil.rmtree(mishaps.folder / "second")
     run = mishaps.attempt("cluster backup backup --kit operator --replica 1 --timeout 20s")
     assert "can be restored, but it lacks 4 of the archived versions" in run.stderr
-    assert run.stderr.count("is not in the backup") == 2, "it has waited for every version"
+    assert run.stderr.count("is not in the backup") == 3, "it has waited for every version"
     mishaps.restore()
     assert mishaps.status()["version"] == 6
+
+
+def test_a_backup_does_not_give_up_on_an_archive_that_lacks_a_version_of_each_of_two_studies(mishaps):
+    for store in "archive", "second":
+        (mishaps.folder / store).mkdir()
+    mishaps.node_options = "--archive archive --second-archive second"
+    mishaps.start_nodes()
+    mishaps.enrol_sites(SITES)
+    for name, parameters, lost in ("one", 100, 2), ("two", 200, 0):
+        mishaps.start_study(parameters, name=name, rounds=4)
+        mishaps.start_agents(*SITES, options=f"--study {name}")
+        for site in SITES:
+            assert mishaps.processes[site].wait(TIMEOUT_S) == 0
+            shutil.rmtree(mishaps.folder / f"{site}.state")
+        mishaps.operate(f"cluster archive --before 3 --study {name}")
+        file = mishaps.operate(f"model list --study {name}")[lost]["hash"]
+        wait_for(lambda it=file: not list(mishaps.folder.glob(f"data-*/models/{it}")), "the nodes to drop it")
+        for store in "archive", "second":
+            (mishaps.folder / store / f"{file}.safetensors").unlink()
+    run = mishaps.attempt("cluster backup backup --kit operator --timeout 31s")
+    assert "can be restored, but it lacks 2 of the archived versions" in run.stderr
