@@ -11,3 +11,5 @@
 **The tests.** `test_so_does_a_node` in [`test_restored_revocations.py`](../python/tests/test_restored_revocations.py), which waited without end before the fix, and a test of the rule in [`survey.rs`](../crates/io/replica/src/recovery/survey.rs).
 
 **The cost.** None.
+
+**What is left.** An independent test (QI5) killed the restored node after it had first led, and before the other had stored anything. The two are then like any pair of which [one has lost its disk while the other restarts](bug-power-loss-with-one-gone.md), and wait. Nothing has been confirmed by then, so the operator restores again.

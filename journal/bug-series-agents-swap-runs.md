@@ -17,8 +17,11 @@ That was a guess, and a further independent test (SC3) showed its harm. A hospit
 An agent that had begun no unfinished run also still took one whose folder had been moved, because a moved folder looks like a lost one, and the run of a lost one went on by itself.
 
 The agent no longer guesses. The kit's record of used models shows whether the hospital has trained for a run, and its list shows which folder took the run last. Such a run stays with that path. An agent with another path takes it only if it has the run's state, or if the hospital has given that up with a file `accept-loss-RUN`.
-An agent also notes in its own folder each run that it has found taken. While a run that it has begun is under way, it passes over just those runs. The note moves with the folder, and is all that a hospital with a read-only kit has. There, a wholly new agent still takes the first run that has no running agent, since nothing tells it from one whose folder was lost.
+While a run that it has begun is under way, an agent also passes over one that nobody has joined, if another folder took that last and is still there.
 
-**The tests** are in [`test_deployment.py`](../python/tests/test_deployment.py). The first fix has `test_so_it_does_if_it_comes_up_first_after_a_reboot`, and the later ones `test_the_second_of_two_agents_for_a_series_returns_to_its_own_run`. The two tests after that one retire an agent and lose a folder.
+A read-only kit records nothing. There, an agent that has joined a run shows that by a lock, and the others note it in their own folders. A third independent test led to this (QI2, QI3, QI8). An agent had noted a run only when it tried to take it, so it missed some, and it had also noted agents that never joined, and then passed over their runs for good.
+With such a kit, an agent that never ran beside the other still takes its run while that one is down. It has then seen just what a hospital's only agent sees.
+
+**The tests** are in [`test_deployment.py`](../python/tests/test_deployment.py). The first fix has `test_so_it_does_if_it_comes_up_first_after_a_reboot`, and the later ones `test_the_second_of_two_agents_for_a_series_returns_to_its_own_run`. The three tests after that one retire an agent, use a kit without a list, and lose a folder.
 
 **The cost.** A hospital that retires one of two agents must move its run's folder to the other. One that has lost a folder and chooses a new path for it must create one file, which the agent's log names. With the old path it goes on by itself, as before.

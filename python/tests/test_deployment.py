@@ -19,7 +19,7 @@ from agent import ROOT
 from alliance import SITES, SMALLEST_STUDY, command, free_port
 from cluster import TIMEOUT_S, wait_for
 from middleboxes import tool
-from mishaps import TRAINER, Mishaps
+from mishaps import TRAINER, Mishaps, within
 
 NOBODY = 65534
 AS_ROOT = pytest.mark.skipif(os.geteuid() != 0, reason="only root can write into another user's kit")
@@ -207,6 +207,25 @@ def test_a_hospital_that_once_had_a_second_agent_takes_the_runs_in_the_order_of_
     assert runs_taken()[:3] == ["1", "2", "3"]
     wait_for_end(mishaps, 3)
     wait_for_end(mishaps, 1)
+
+
+def test_with_a_kit_that_lists_no_folders_an_agent_leaves_a_run_that_another_has_joined(mishaps):
+    sign_series(mishaps, 2, rounds=10_000)
+    # No agent can write through this link, as none can write to a read-only kit.
+    (mishaps.folder / "a/state-folders.jsonl").symlink_to("nowhere/list")
+    for run, choice in (1, "test"), (2, "test-2"):
+        start_run(mishaps, run)
+        mishaps.operate(f"study pause --study test-{run} --at-version 1")
+        for site in SITES:
+            mishaps.run(f"approve charter.json --kit {site}")
+            agent = f"site --kit {site} --state {site}{run} --study {choice} -- {sys.executable} train.py"
+            mishaps.start(f"{site}{run}", command(agent), SITE=site)
+        wait_for(lambda run=run: mishaps.operate(f"status --study test-{run}")["version"], "a version")
+    within(20, lambda: list(mishaps.folder.glob("a1/elsewhere-*")))
+    mishaps.end("a2")
+    mishaps.operate("study stop --study test-1")
+    wait_for(lambda: mishaps.has_exited("a1") or "study=test-2" in mishaps.log("a1"), "the end of run 1")
+    assert "study=test-2" not in mishaps.log("a1")
 
 
 def test_a_runs_lost_folder_is_replaced_in_its_place_and_elsewhere_on_the_hospitals_word(mishaps):

@@ -158,7 +158,7 @@ pub fn leave_run_to_its_folder(approval: &Approval, state: &Path) -> anyhow::Res
     if let Some(other) = in_kit(kit)?.into_iter().find(has_the_run) {
         return Err(HasAnAgent::HasItsState(other.study, other.folder).into());
     }
-    let has_met_its_agent = has_met_other_agent(approval, state);
+    let has_met_its_agent = note_of_other_agent(approval, state).exists();
     let is_elsewhere = match last_listed(kit, run)? {
         Some(last) => {
             (has_met_its_agent || last.folder != resolved(&own)) && has_trained_for(kit, approval.charter)?
@@ -166,14 +166,14 @@ pub fn leave_run_to_its_folder(approval: &Approval, state: &Path) -> anyhow::Res
         // A read-only kit records nothing.
         None => has_met_its_agent,
     };
-    let accept_loss = acceptance_of_loss(run, state);
+    let accept_loss = state.join(format!("accept-loss-{run}"));
     if is_elsewhere && !accept_loss.exists() {
         return Err(HasAnAgent::StateNotFound { run: run.clone(), accept_loss }.into());
     }
     Ok(())
 }
 
-/// Notes in the folder of an agent for a series that this run is another agent's. The note moves with the folder.
+/// Notes in the folder of an agent for a series that another agent has taken part in this run. The note moves with the folder.
 pub fn note_other_agent(approval: &Approval, state: &Path) -> io::Result<()> {
     fs::DirBuilder::new().recursive(true).mode(0o700).create(state)?;
     match File::create_new(note_of_other_agent(approval, state)) {
@@ -182,13 +182,10 @@ pub fn note_other_agent(approval: &Approval, state: &Path) -> io::Result<()> {
     }
 }
 
-/// Whether [that was noted](note_other_agent), and the hospital has not given the other agent's folder up.
-pub fn has_met_other_agent(approval: &Approval, state: &Path) -> bool {
-    note_of_other_agent(approval, state).exists() && !acceptance_of_loss(&approval.study, state).exists()
-}
-
-fn acceptance_of_loss(run: &Name, state: &Path) -> PathBuf {
-    state.join(format!("accept-loss-{run}"))
+/// Whether this run was last taken up outside `state`, in a folder that is still there.
+pub fn has_another_folder(kit: &Path, run: &Name, state: &Path) -> io::Result<bool> {
+    let own = resolved(&folder_of_run(state, run));
+    Ok(last_listed(kit, run)?.is_some_and(|last| last.folder != own && is_state_folder(&last.folder)))
 }
 
 fn note_of_other_agent(approval: &Approval, state: &Path) -> PathBuf {
@@ -207,8 +204,7 @@ fn resolved(path: &Path) -> PathBuf {
 /// Each takes a read lock on a byte of the kit's folder that the charter picks, which a read-only kit allows too. On a
 /// file system without such locks nothing is checked.
 pub fn become_the_agent_for(approval: &Approval) -> Result<Option<File>, HasAnAgent> {
-    let byte =
-        u64::from_le_bytes(*approval.charter.as_bytes().first_chunk().expect("a digest is longer")) >> 2;
+    let byte = byte_of(approval);
     let lock = || {
         let kit = File::open(approval.kit())?;
         lock_range(&kit, libc::F_OFD_SETLK, libc::F_RDLCK, byte, 1)?;
@@ -218,6 +214,22 @@ pub fn become_the_agent_for(approval: &Approval) -> Result<Option<File>, HasAnAg
         Ok((true, _)) => Err(HasAnAgent::Running(approval.study.clone())),
         locked => Ok(locked.ok().map(|(_, kit)| kit)),
     }
+}
+
+/// Shows the kit's other agents that this one has taken part in its study, until the result is dropped.
+pub fn show_having_joined(approval: &Approval) -> io::Result<File> {
+    let kit = File::open(approval.kit())?;
+    lock_range(&kit, libc::F_OFD_SETLK, libc::F_RDLCK, byte_of(approval) + 1, 1).map(|_| kit)
+}
+
+/// Whether a running agent [shows that](show_having_joined).
+pub fn has_an_agent_joined(approval: &Approval) -> io::Result<bool> {
+    let kit = File::open(approval.kit())?;
+    Ok(lock_range(&kit, libc::F_OFD_GETLK, libc::F_WRLCK, byte_of(approval) + 1, 1)? != libc::F_UNLCK)
+}
+
+fn byte_of(approval: &Approval) -> u64 {
+    u64::from_le_bytes(*approval.charter.as_bytes().first_chunk().expect("a digest is longer")) >> 2
 }
 
 /// The length of a lock that reaches to the file's end, however far the file grows.

@@ -96,6 +96,7 @@ pub async fn run(Args { kit: kit_dir, state, study, longest_poll, monitor, train
         let (trainer, keep_confined) = recipe.start()?;
         let has_budget = Budget::charged_for(&kit_dir, approval.charter)?.is_some();
         let withdrawal = left_studies::withdrawal_of(approval.clone());
+        let show_once_joined = series::show_once_joined(approval.clone(), folder.clone());
         let agent = Agent::new(Kit::load(&kit_dir)?, approval, disk, trainer)
             .map_links(|link| activity.watch(link))
             .with_policy(policy)
@@ -120,6 +121,7 @@ pub async fn run(Args { kit: kit_dir, state, study, longest_poll, monitor, train
         tokio::select! {
             ended = work => return ended,
             failed = keep_confined => return failed,
+            never = show_once_joined => match never {},
             () = withdrawal => {}
         }
         wardround_net::blocking(move || left_studies::erase_secrets_in(&folder)).await;

@@ -4,14 +4,16 @@
 //! close together could split the hospitals, and leave neither with a quorum. A run that is extended after its end
 //! counts as started again, since the agents have gone on to others. The cluster keeps that order, so that all agents agree.
 
-use std::path::Path;
+use std::convert::Infallible;
+use std::future::pending;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
 use tokio::time::sleep;
 use tracing::{debug, info, warn};
 use wardround_client::Client;
-use wardround_identity::{Approvals, Kit, Name};
+use wardround_identity::{Approval, Approvals, Kit, Name};
 use wardround_protocol::Status;
 use wardround_site::{Stopped, has_worked_for};
 
@@ -23,6 +25,8 @@ use crate::state_folders::{self, HasAnAgent};
 const ASK_EVERY: Duration = Duration::from_secs(5);
 /// How often an agent that works for a run asks whether that has kept its place.
 const CHECK_EVERY: Duration = Duration::from_secs(30);
+/// How often an agent looks whether it, or another of its kit, has joined a run.
+const WATCH_EVERY: Duration = Duration::from_millis(500);
 
 /// Calls `work_for` with each approved run of the series, until all have ended.
 pub async fn work_through(
@@ -38,6 +42,7 @@ pub async fn work_through(
         // Until a run is started, the agent waits as it would for any study. That keeps its certificate fresh.
         let outcome = tokio::select! {
             outcome = work_for(&run) => outcome,
+            never = watch_other_agents(kit, state, series, &run) => match never {},
             other = runs.until_another_is_next(&run, turn) => {
                 info!("no longer waiting for {run}");
                 next = other?;
@@ -55,7 +60,7 @@ pub async fn work_through(
         {
             return Err(error);
         }
-        if matches!(error.downcast_ref(), Some(HasAnAgent::Running(_) | HasAnAgent::HasItsState(..)))
+        if matches!(error.downcast_ref(), Some(HasAnAgent::HasItsState(..)))
             && let Some(approval) = Approvals::in_kit(kit).get(&run)?
             && let Err(error) = state_folders::note_other_agent(&approval, state)
         {
@@ -70,6 +75,36 @@ pub async fn work_through(
         warn!("{error}; going on to any other runs");
     }
     Ok(())
+}
+
+/// Once this folder has taken part in its study, shows that to any agent for a series.
+pub async fn show_once_joined(approval: Approval, folder: PathBuf) -> Infallible {
+    while !has_worked_for(&folder, approval.charter) {
+        sleep(WATCH_EVERY).await;
+    }
+    let _shown = state_folders::show_having_joined(&approval);
+    pending().await
+}
+
+/// Notes the runs that the kit's other agents have joined, while the kit is read-only and so records nothing itself.
+async fn watch_other_agents(kit: &Path, state: &Path, series: &Name, own: &Name) -> Infallible {
+    let look = || -> Result<()> {
+        let approvals = Approvals::in_kit(kit);
+        for run in approvals.runs_of(series)? {
+            if let Some(approval) = approvals.get(&run)?
+                && state_folders::has_an_agent_joined(&approval)?
+                && run != *own
+            {
+                state_folders::note_other_agent(&approval, state)?;
+            }
+        }
+        Ok(())
+    };
+    while state_folders::in_kit(kit).is_ok_and(|listed| listed.is_empty()) {
+        _ = look().inspect_err(|error| debug!("cannot look for other agents: {error:#}"));
+        sleep(WATCH_EVERY).await;
+    }
+    pending().await
 }
 
 struct Runs<'a> {
@@ -105,7 +140,9 @@ impl Runs<'_> {
             |run: &Name| studies.iter().any(|it| it.study.as_ref() == Some(run) && !it.finished);
         // No other agent can go on with a run that this one has begun, so this one must not take theirs meanwhile.
         if remaining.iter().chain(&ended).any(|run| is_under_way(run) && self.has_begun(run)) {
-            remaining.retain(|run| self.has_begun(run) || !self.has_met_its_agent(run));
+            let is_anothers =
+                |run: &Name| state_folders::has_another_folder(self.kit, run, self.state).unwrap_or(false);
+            remaining.retain(|run| self.has_begun(run) || !is_anothers(run));
         }
         let is_among =
             |status: &Status, runs: &[Name]| status.study.as_ref().is_some_and(|it| runs.contains(it));
@@ -119,11 +156,6 @@ impl Runs<'_> {
     fn has_begun(&self, run: &Name) -> bool {
         let approval = Approvals::in_kit(self.kit).get(run).ok().flatten();
         approval.is_some_and(|it| has_worked_for(&folder_of_run(self.state, run), it.charter))
-    }
-
-    fn has_met_its_agent(&self, run: &Name) -> bool {
-        let approval = Approvals::in_kit(self.kit).get(run).ok().flatten();
-        approval.is_some_and(|it| state_folders::has_met_other_agent(&it, self.state))
     }
 
     /// The studies in the order of their starts, or none if the cluster does not answer.
