@@ -34,7 +34,7 @@ A test of that (QE3) still got a new patient from two regions and the whole, and
 
 **What is left.** Records that change at one site go unnoticed if its weight stays, and their number changes by none or by many. [No rule can recognize nearly equal models](bug-nearly-equal-models.md). A loss changes smoothly with the model, so a rule would have to hide the figures of all models within some distance. A late step of training is as short as any such distance, so every round after a dropout would lose its figures.
 One new record also goes unnoticed if one evaluation has blurred counts and the other exact ones, as a training study and its validation do by default (QJ6). Hiding every such pair whose counts lie within the blur would hide every plain validation. The cure left to try is for an exact study's sites to send their blurred count too.
-Four figures give a new record if a region and the whole are each evaluated twice, and the region has gained many (QJ7). The rule keeps only the latest count of each set of sites, and we have not tried to keep more.
+Gains of records are compared only between two nested sets of sites, and only for the last two counts with the same weights.
 A restored cluster cannot know what was evaluated after its backup, and to assume the worst would forbid every validation of an older model.
 A version with named sums is recognized only by its file. Release 0.4.0 noted no keys, and only a study's latest figures. If one site is silent in one round and another in the next, the difference is of those two. The nodes see both sums in any case, and figures with silent sites are compared only in pairs. `audit verify` does not check the rule.
 

@@ -43,6 +43,8 @@ struct KnownSum<'a> {
     sites: &'a SiteSet,
     weights: Rc<BTreeMap<u32, u32>>,
     records: Option<u64>,
+    /// The last other number that the same sites have had with the same weights.
+    records_before: Option<u64>,
 }
 
 impl Studies {
@@ -174,10 +176,13 @@ impl<'a> Comparison<'a> {
             }
             if silent == [0; 2] {
                 let sums = self.known_sums.entry(name).or_default();
-                sums.retain(|it| (it.sites, &it.weights) != (sites, &weights));
+                let records = theirs.records.filter(|_| counts_compare);
+                let same = sums.iter().position(|it| (it.sites, &it.weights) == (sites, &weights));
+                let records_before = same
+                    .map(|at| sums.remove(at))
+                    .and_then(|it| if it.records == records { it.records_before } else { it.records });
                 if sums.len() < MOST_COMBINED {
-                    let records = theirs.records.filter(|_| counts_compare);
-                    sums.push(KnownSum { sites, weights: weights.clone(), records });
+                    sums.push(KnownSum { sites, weights: weights.clone(), records, records_before });
                     self.shown_sites.extend(&charter.shown_sites);
                     self.cap = self.cap.min(cap);
                 }
@@ -196,6 +201,7 @@ impl<'a> Comparison<'a> {
                 Some((same, exposes)) if same == case => exposes,
                 _ => {
                     has_few_records |= are_few_records(self.unexplained_records(sums, case.1), self.charter);
+                    has_few_records |= case.1.is_some_and(|it| self.grows_like_a_nested_set(sums, it));
                     self.exposes_a_site(sums)
                 }
             };
@@ -216,6 +222,24 @@ impl<'a> Comparison<'a> {
             &Vec::from_iter(earlier),
             &(self.pooled(|site| self.weights.contains_key(&site)), records?),
         )
+    }
+
+    /// Whether these sites have gained all but a few of the records that some of them, or they with others, have gained.
+    fn grows_like_a_nested_set(&self, sums: &[KnownSum], records: u64) -> bool {
+        let mut counts = BTreeMap::<_, BTreeSet<u64>>::new();
+        for sum in sums {
+            let of_set = counts.entry(self.pooled(|site| sum.sites.contains(site))).or_default();
+            of_set.extend(sum.records.into_iter().chain(sum.records_before));
+        }
+        let ours = self.pooled(|site| self.weights.contains_key(&site));
+        let before = counts.remove(&ours).unwrap_or_default();
+        counts.retain(|set, _| set.is_subset(&ours) || ours.is_subset(set));
+        let mut gains = counts
+            .values()
+            .flat_map(|all| all.iter().flat_map(|&it| all.range(..it).map(move |less| it - less)));
+        gains.any(|gain| {
+            before.iter().any(|it| are_few_records(Some(it.abs_diff(records).abs_diff(gain)), self.charter))
+        })
     }
 
     /// A site with another weight has other records, which do not cancel. But its weight may also have changed by itself.

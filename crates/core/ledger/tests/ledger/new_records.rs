@@ -102,13 +102,15 @@ fn nor_does_it_cover_a_new_record() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: figures-of-one-model")]
 fn a_region_and_the_whole_that_are_each_evaluated_twice_do_not_give_a_new_record() {
-    let mut rig = for_many_rounds(Rig::sized(12, 4));
-    let rounds = [(0..4, 0), (0..8, 0), (0..4, 100), (0..8, 101)];
-    let [earlier @ .., last] = rounds.map(|(sites, more)| shown(&mut rig, sites, 0, more));
-    assert_eq!(earlier, [2; 3]);
-    assert!(last == 0, "known issue: figures-of-one-model");
+    for (elsewhere, last) in [(0, 2), (1, 0), (50, 2)] {
+        let (region, whole) = ((0..4, 100), (0..8, 100 + elsewhere));
+        for [third, fourth] in [[region.clone(), whole.clone()], [whole, region]] {
+            let mut rig = for_many_rounds(Rig::sized(12, 4));
+            let rounds = [(0..4, 0), (0..8, 0), third, fourth];
+            assert_eq!(rounds.map(|(sites, more)| shown(&mut rig, sites, 0, more)), [2, 2, 2, last]);
+        }
+    }
 }
 
 fn shown_after_a_blur_of(blur: u64, more_records: u32) -> usize {
