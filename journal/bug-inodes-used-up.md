@@ -1,5 +1,7 @@
 # A study that used up the inodes stopped every replica
 
+**This bug is fixed for a study's own files.** It stays open if something else takes the last inode.
+
 **Who found it.** An independent test of the operator's tools (SC8).
 
 **How it showed.** The replicas had equal volumes with few inodes and 2 GB free. At about version 40 all three stopped, and most could not start again. So nothing could be archived or deleted.
@@ -10,4 +12,6 @@
 
 **The test.** `test_a_study_pauses_before_it_has_used_up_the_inodes` in [`test_full_disks.py`](../python/tests/test_full_disks.py).
 
-**The cost.** A study leaves those 32 inodes unused. A node whose last inode something else has taken still stops, as it does without bytes.
+**The cost.** A study leaves those 32 inodes unused. `status` gives them as free space, and does not name them.
+
+**What is left.** If something else takes a disk's last inode, its node stops until some are freed, as a second independent test showed (QI4). Nothing is lost. Believing a count of zero would pause the study, but the log would still find no file to compact into. That needs a reserve of inodes, which we have not built. `test_a_node_runs_after_something_else_has_taken_its_last_inode` is expected to fail.

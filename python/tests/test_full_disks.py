@@ -12,6 +12,7 @@ import pytest
 import wardround
 from alliance import NODES
 from cluster import wait_for
+from known_issue import known_issue, promise
 from mishaps import TRAINER, Mishaps, lose_memory, within
 
 MIB = 2**20
@@ -336,3 +337,18 @@ def test_a_study_pauses_before_it_has_used_up_the_inodes(mishaps):
     mishaps.operate(f"cluster archive --before {version}")
     mishaps.wait_for_version(version + 5)
     assert not has_a_node_stopped()
+
+
+@needs_small_disks
+@known_issue("inodes-used-up")
+def test_a_node_runs_after_something_else_has_taken_its_last_inode(mishaps):
+    mount_disks(mishaps, 450, "nr_inodes=500")
+    mishaps.start_nodes()
+    mishaps.operate("cluster wait")
+    mishaps.end("node-1")
+    with contextlib.suppress(OSError):
+        for number in range(500):
+            (mishaps.folder / f"disk-1/other-{number}").touch()
+    mishaps.start_node(1)
+    wait_for(lambda: mishaps.has_exited("node-1") or mishaps.ask_afresh(1, "status"), "an outcome")
+    promise(not mishaps.has_exited("node-1"), mishaps.log("node-1")[-300:])
