@@ -378,6 +378,8 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A folder that was migrated from stale reports could become the cluster](bug-lone-migrated-folder.md)
 - [A forest over flags stalled with `changing_sites`](bug-forest-with-flags.md)
 - [A forest that a second study continued was wrong](bug-continued-forest.md)
+- [A harmless comparison made the package forget that a script had read `time_left`](bug-time-left-forgotten.md)
+- [A hospital that upgraded one round late made a worse version the best](bug-upgrade-forgets-the-best.md)
 - [A late recall named a file that no replica had](bug-late-recall.md)
 - [A late update that named no round was counted in the next one](bug-unnamed-late-update.md)
 - [A list in `[settings]` crashed every Flower `client_fn`](bug-flower-list-settings.md)
@@ -389,11 +391,13 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A model that was loaded and saved lost its ties](bug-loaded-model-loses-ties.md)
 - [A node that is started on a backup destroys it](bug-node-on-a-backup.md)
 - [A noted tie counted twice in the clip](bug-tie-counts-twice.md)
+- [A punctual site was left out of a round in which nodes kept failing](bug-punctual-site-left-out.md)
 - [A rate in percent, or a flag with other codes, put one patient into the log](bug-coded-flags.md)
 - [A rebooted agent of a series went back to ended runs](bug-series-forgets-ended-runs.md)
 - [A repeated step had another blur, which showed where one site had moved](bug-blur-changes.md)
 - [A replica that cannot catch up kept the lead](bug-full-replica-leads.md)
 - [A restarted trainer's update had the weight of the process before it](bug-stale-weight.md)
+- [A restore into two replicas never started](bug-restore-into-two.md)
 - [A restore reset local tensors, and kept ones filled a quota](bug-local-tensors-and-room.md)
 - [A round can start without the room for its uploads](bug-room-for-uploads.md)
 - [A rule for deleting took versions that the root wanted](bug-rule-deletes-wanted-versions.md)
@@ -401,9 +405,11 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A second alliance's admission replaced a kit's root key](bug-accept-replaces-the-root.md)
 - [A setting could erase `ACCEPTED RISK` from the screen](bug-setting-erases-the-terms.md)
 - [A shown site that only scores withdrew from every round](bug-scoring-site-withdraws.md)
+- [A silent archive held a backup for three minutes a version](bug-silent-archive-holds-a-backup.md)
 - [A site deleted the local tensors of the best version, and of any that the study went back to](bug-local-tensors-deleted.md)
 - [A site missed the round that waited for its hours](bug-hours-lose-invitation.md)
 - [A site that a waiver named was not invited again after a lopsided round](bug-waived-site-never-returns.md)
+- [A site that had lost SCAFFOLD's control showed in a repeated step](bug-scaffold-lost-control-shows.md)
 - [A site that left a study kept its upload, with the secrets that unmask it](bug-secrets-after-leaving.md)
 - [A site that only scores had every round with named sums aborted](bug-scoring-site-disagrees.md)
 - [A site that only scores stopped SCAFFOLD at every other site](bug-scoring-site-in-algorithms.md)
@@ -416,6 +422,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A study could start outside its signed time box](bug-start-outside-the-time-box.md)
 - [A study that continued another's named sums gave one site's part](bug-sums-of-two-studies.md)
 - [A study that the backup lacked opened a second sum with no waiver](bug-restarted-study-no-waiver.md)
+- [A study that used up the inodes stopped every replica](bug-inodes-used-up.md)
 - [A study that went on after its scoring round waited for the root](bug-scoring-round-binds-training.md)
 - [A sum of release 0.4.0 let two later sums differ by one site that began to move](bug-idle-count-across-the-upgrade.md)
 - [A sum that one site alone moved was opened, if it moved only integers](bug-lone-integer-mover.md)
@@ -423,16 +430,19 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A torn line in the kit's list of state folders swallowed the next one](bug-torn-list-of-state-folders.md)
 - [A void permission to delete came back when the study stopped again](bug-void-deletion-returns.md)
 - [A waiver exposed its sites in one more step than it had said](bug-waiver-outlasts-its-steps.md)
+- [A waiver for one revoked newcomer showed another site's update](bug-waiver-keeps-a-cap.md)
 - [A waiver for one site exposed another that had stopped moving](bug-idle-site-under-a-waiver.md)
 - [A wide table grew wrong trees](bug-wide-forests.md)
 - [A wrong `--out` replaced the root key, and a failed download destroyed the model behind a link](bug-out-replaces-keys.md)
 - [After a rejected model, a study that needs all its sites idled before each round](bug-bench-idles-every-round.md)
 - [After a restore, a paused study did not give the number for its waiver](bug-paused-study-hides-its-waiver.md)
 - [After a restore, a series' agents stayed with a later run](bug-series-stays-with-a-later-run.md)
+- [After a way back is undone, a study of sums kept the sites of another sum](bug-kept-sites-of-another-sum.md)
 - [After an outage, a site's upload overtook its work note](bug-offer-overtakes-the-note.md)
 - [After going back, a forest's study could finish without all its trees](bug-forest-ends-short.md)
 - [After going back, a study with named sums asked for a waiver that could not help it](bug-waiver-omits-a-kept-site.md)
 - [After going back, the best version could be the untrained model](bug-best-is-the-untrained-model.md)
+- [After its state folders are moved, a hospital's idle agent took another agent's run](bug-series-agents-swap-runs.md)
 - [After most machines are put back whole, `mend-logs` could join two histories](bug-restored-machines-reuse-ids.md)
 - [After one missed round, the largest hospital was never counted again](bug-heavy-site-never-returns.md)
 - [After the upgrade, a rule deleted a version that had reached its target under 0.4.0](bug-upgrade-forgets-a-target.md)
@@ -454,11 +464,12 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [Approvals were matched by the shape of their names](bug-approvals-by-name.md)
 - [Approving a series ended the approval of another study](bug-series-ends-another-approval.md)
 - [Approving the series `covid` ended the approvals that release 0.4.0 stored for `covid-19` and `covid-20`](bug-old-studies-look-like-runs.md)
-- [Blurred counts made a loss reach its target](bug-blurred-loss.md)
+- [Blurring saved negative running variances](bug-blurred-variance.md)
 - [Changed samples, or idle sites, left one site's update as the difference of two sums](bug-terms-differ.md)
 - [Cox regression diverged on a strong risk factor](bug-newton-overshoots.md)
 - [Damaged frozen tensors reached a restarted trainer](bug-damaged-frozen-part.md)
 - [Damaged local tensors were used, and the sound copy was then deleted](bug-damaged-local-tensors.md)
+- [Evaluations of one model still gave a new patient's loss](bug-new-patient-in-figures.md)
 - [Every round was aborted, and no wait shown, once too few of the waived sites moved](bug-waived-sites-too-idle.md)
 - [Extending an ended run split a series' hospitals between two runs](bug-extended-run-splits-a-series.md)
 - [FLARE scripts failed in every second round, grew, or were killed while they loaded](bug-flare-process.md)
@@ -466,11 +477,13 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [Finished studies stayed in every snapshot, and slowed the later ones](bug-finished-studies-fill-snapshots.md)
 - [Flower's lists became one number, and a function's privacy mod ran](bug-flower-lists-and-mods.md)
 - [Forests had wrong leaves, lost columns and no gains](bug-forest-accuracy.md)
+- [Four unusual inputs were misread](bug-small-faults-of-the-clients.md)
 - [Frozen tensors were stored again and again](bug-frozen-tensors-stored-again.md)
 - [Going back across an upgrade showed one site's update](bug-old-sums-unweighed.md)
 - [Going back lost the bound on outliers](bug-restore-loses-clipping.md)
 - [Going back past the sites for which the cap fell kept their cap](bug-cap-of-an-undone-step.md)
 - [Idle or absent sites stalled a study, or flattened its weights for good](bug-idle-sites-flatten-weights.md)
+- [If a repeated step remade another study's model, every round was invited and refused](bug-step-remakes-a-taken-model.md)
 - [Intact replicas elected nobody](bug-intact-replicas-elect-nobody.md)
 - [Missing values were used as numbers](bug-missing-values.md)
 - [Named columns broke an exported forest, and Table 1 refused a structured array](bug-algorithm-inputs.md)
@@ -483,14 +496,17 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [One study's lost newest version stopped every backup](bug-lost-version-stops-backups.md)
 - [Pooling shards rounded a mean, and one hospital's count showed](bug-shards-rounded-means.md)
 - [Ranks that disagreed were counted](bug-ranks-differ.md)
+- [Ranks that were started inside a round stopped at different batches](bug-ranks-inside-a-round.md)
 - [Refusals were logged under a study that they did not concern](bug-refusals-in-the-wrong-study.md)
 - [Renewed kits guarded nothing until the next audit line](bug-renewed-kits-guard-nothing.md)
 - [Rounding spoiled regressions with many columns or odd units](bug-regression-rounding.md)
 - [Running agents ignored a restored cluster's changes of nodes](bug-agents-lose-restored-cluster.md)
 - [SCAFFOLD asked for a step of zeros for good](bug-scaffold-repeats-zeros.md)
+- [SCAFFOLD kept the last gradient of a site that had left](bug-scaffold-keeps-a-leaver.md)
 - [SCAFFOLD saved a version made from noise while the sites' packages differed](bug-scaffold-mixed-packages.md)
 - [SCAFFOLD stopped after a restore, and once it had converged](bug-scaffold-stops.md)
 - [SCAFFOLD with `sharded=True` spoiled its first version](bug-scaffold-with-shards.md)
+- [SCAFFOLD's ranks overwrote the control that was counted](bug-scaffold-ranks-overwrite.md)
 - [Setting a limit on a full disk damaged the budget](bug-full-disk-damages-a-budget.md)
 - [Several commands said what was not so, or panicked on a full disk](bug-commands-say-untruths.md)
 - [Shown sites undercut a hospital's `least_quorum`](bug-shown-sites-undercut-the-quorum.md)
@@ -505,7 +521,9 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [The example in R sent an infinite loss as text](bug-infinite-loss-in-r.md)
 - [The exports crashed on a shown site's hidden figure](bug-export-crashes.md)
 - [The only run left of a series from release 0.4.0 stayed approved when a shorter series replaced it](bug-last-old-run-stays-approved.md)
+- [The running means of named variances were stepped by the server's optimizer](bug-unnamed-running-means.md)
 - [The site's service stopped every trainer with several ranks](bug-service-stops-ranks.md)
+- [The trainer in R reported a false AUROC for labels of 0 and 1](bug-r-labels.md)
 - [Three rules for a failed write, and none for quotas or inodes](bug-three-rules-for-a-failed-write.md)
 - [Three small faults of a restore](bug-small-faults-of-a-restore.md)
 - [Two agents of one hospital worked for one study, which then saved nothing](bug-two-agents-in-one-study.md)
@@ -517,12 +535,15 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [Under a keep rule, restoring an old backup could reset a site's local tensors](bug-old-backup-lacks-local-tensors.md)
 - [Under a rule for deleting, a backup lost versions that it listed](bug-backup-loses-held-versions.md)
 - [Under plain averaging, an ordinary vector was held at zero](bug-vector-held-at-zero.md)
+- [Undoing a way back forgot the best version, and a rule then deleted it](bug-undone-return-forgets-the-best.md)
 - [Whole bytes were called damaged, and a bad sector was never mended](bug-whole-bytes-called-damaged.md)
 - [With named sums, going back to version 0 dropped three sites for good](bug-kept-sites-after-restore.md)
+- [With named sums, the waiver that `status` asked for did not end the wait](bug-waiver-does-not-help.md)
 - [With noise, `dev` and `simulate` succeeded although every trainer always failed](bug-trial-of-noise-alone.md)
 - [With noise, a script was killed before its ten seconds were up](bug-no-time-to-exit.md)
 - [With several ranks and named sums, the scoring round never succeeded](bug-ranks-stall-the-scoring.md)
 - [Withdrawing and then stopping the agent left the round's secrets](bug-withdrawal-leaves-secrets.md)
+- [Without a locale, the trainer in R added its steps to the wrong tensors](bug-r-locale.md)
 - [Work that could not succeed neither stopped nor showed](bug-work-fails-unseen.md)
 - [`--uploads-made` charged one run's count to every run of a series](bug-series-charged-for-every-run.md)
 - [`audit export --site` left out the waiver that names the site](bug-export-omits-a-sites-waiver.md)
@@ -530,6 +551,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [`dev` overwrote the last run's history and best model](bug-dev-loses-the-best.md)
 - [`doctor` passed a trainer that withdraws from every round](bug-doctor-misses-whole-numbers.md)
 - [`doctor` ran the trainer unconfined, and passed what the agent refuses](bug-doctor-misses.md)
+- [`doctor` told a renewed hospital that its membership had ended](bug-doctor-denies-a-renewal.md)
 - [`model get --like` wrote a PEFT network as its base](bug-like-a-base-without-adapters.md)
 - [`ssh` failed as a confined launcher](bug-ssh-as-a-launcher.md)
 - [`ssh` inside a confined launcher's script refused the system's included configuration files](bug-ssh-inside-a-script.md)
@@ -541,6 +563,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 
 [The README](../README.md#known-issues) sorts these by the harm that they do.
 
+- [A blurred loss can be further off than its stated error](bug-blurred-loss.md)
 - [A confined trainer keeps the network, its user's other rights and copies of the kit](bug-trainer-keeps-rights.md)
 - [A contested tensor names the honest site whose update differs](bug-contested-tensor.md)
 - [A copy of a state folder and its kit gives the round's update](bug-state-folder-shows-update.md)
@@ -555,15 +578,15 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A member could add about 40 MB of audit lines a day](bug-member-fills-the-log.md)
 - [A missing site holds a round for a day, or a study of named sums for good](bug-required-site-missing.md)
 - [A named sum can show a single patient](bug-sums-show-patients.md)
-- [A needed site that loses its state in two spoiled rounds needs an operator](bug-state-lost-twice.md)
+- [A needed holder that withholds its shares is not shut out](bug-unnamed-holders.md)
 - [A needed site that reboots before its upload costs everyone's round](bug-reboot-costs-the-round.md)
 - [A node that is cut off shows its status to revoked members](bug-revoked-staff.md)
 - [A node that is only somewhat slow does not step aside](bug-slow-node-stays.md)
 - [A node's memory grows with every version](bug-memory-grows.md)
 - [A party that has reached only a thief since a rotation of the key still trusts the thief](bug-thief-after-rotation.md)
-- [A punctual site can be left out of a round in which nodes keep failing](bug-punctual-site-left-out.md)
 - [A replica that is resumed with its memory skips the recovery gate](bug-resumed-with-memory.md)
 - [A replica that lies can destroy the log](bug-lying-replica.md)
+- [A replica that starts with a wrong clock, while another is down, misdates audit lines](bug-two-clocks-disagree.md)
 - [A restore with a fresh kit forgets the revocations and convictions after its backup](bug-restore-forgets-revocations.md)
 - [A retry in which another site is the idle one shows the nodes two sites' updates](bug-idle-sites-swap.md)
 - [A round can be lost for want of holders while a quorum is online](bug-too-few-holders.md)
@@ -581,23 +604,19 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A version whose mistakes are all at one or two sites cannot be the best](bug-best-is-hidden.md)
 - [A withdrawal can tell a lying coordinator whether a patient is at a named site](bug-telling-withdrawal.md)
 - [After `--trust-disk`, a silent replica that comes back can vouch for an old disk](bug-forced-start-leaves-a-proof.md)
-- [After a way back is undone, a study of sums keeps the sites of another sum](bug-kept-sites-of-another-sum.md)
-- [After its state folders are moved, a hospital's idle agent can take another agent's run](bug-series-agents-swap-runs.md)
 - [Among more than twelve very unequal sites, the search can miss a safe retry](bug-retry-search-misses.md)
 - [An agent that stops for lack of time shows a bound on its number of patients](bug-refusal-shows-patient-count.md)
 - [An aggregator can spoil one round of each study](bug-aggregator-spoils-a-round.md)
 - [An aggregator that forges an invitation can stop the sites that poll it](bug-aggregator-holds-its-sites.md)
 - [An honest neighbour of two silent sites is benched](bug-honest-neighbour-benched.md)
-- [An honest site that reboots before an honest wrap is suspended](bug-reboot-before-a-wrap.md)
+- [An honest site that reboots before each of two honest wraps is suspended](bug-reboot-before-a-wrap.md)
 - [An upgrade stops every node, and cannot be undone](bug-no-rolling-upgrade.md)
 - [At a coarse `precision`, a light site can send more than its share](bug-rounding-room.md)
 - [Benching does not find two poisoners](bug-two-poisoners.md)
 - [Colluders cost one round each](bug-colluders-cost-rounds.md)
 - [During validation, a replica's disk holds a sum that may never be saved](bug-unsaved-sum-on-disk.md)
 - [Equal shards that are not declared undercount a site](bug-equal-shards.md)
-- [Four ways in which milestones failed](bug-milestones-miss-cases.md)
-- [Holders that withhold their shares abort rounds unnamed](bug-unnamed-holders.md)
-- [If a repeated step remakes another study's model, every round is invited and refused](bug-step-remakes-a-taken-model.md)
+- [Five ways in which milestones failed](bug-milestones-miss-cases.md)
 - [If all updates grow after a lost sum that clipped a site, the study waits for the root](bug-grown-updates-wait.md)
 - [In half precision, or where steps nearly cancel, a step is not within `precision`](bug-format-noise.md)
 - [Many tensors take agents and nodes past their bounds on memory](bug-many-tensors.md)
@@ -622,6 +641,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [With a low quorum, sites refuse the last version of a study that was stopped in mid-round](bug-stop-blocks-next-study.md)
 - [With exact metrics, a hidden count can sometimes be worked out](bug-hidden-count-follows.md)
 - [With named sums, one site can have every round aborted](bug-one-site-disagrees.md)
+- [With noise, a needed site that loses its state in two spoiled rounds needs an operator](bug-state-lost-twice.md)
 - [With noise, an agent passes its bound on memory](bug-noise-needs-memory.md)
 - [With one replica of three gone, another that loses power waits for an operator](bug-power-loss-with-one-gone.md)
 - [Without noise, a value that only one site moved shows in the sum, and so does an update that was rounded to a fine grid](bug-values-show-in-sum.md)

@@ -1,8 +1,8 @@
 # The locked dependencies and published advisories
 
-`cargo audit` has never run (K51), since we cannot fetch its database. In January 2027 we compared `Cargo.lock` by reading with a stored copy of [RustSec's advisories](https://github.com/rustsec/advisory-db). The newest one that we read is from 28 October 2026.
+`cargo audit` has never run (K51), since we cannot fetch its database. In January 2027 we compared `Cargo.lock` by reading with a stored copy of [RustSec's advisories](https://github.com/rustsec/advisory-db). The newest one that we read is from 20 November 2026.
 
-The check is partial. We looked up 53 of the 334 crates that ship, beginning with those for the network, cryptography and parsing. For most of them we read only the advisories of 2026. Two advisories match a locked version, and both come in through OpenDP 0.16.
+We looked up the 334 crates that we found to ship, and not the lock file's 123 others. The copy may lack later advisories. Two flaws match a locked version, and both come in through OpenDP 0.16.
 
 | Advisory | Crate | Does the product reach the flaw? |
 |---|---|---|
@@ -10,3 +10,5 @@ The check is partial. We looked up 53 of the 334 crates that ship, beginning wit
 | RUSTSEC-2026-0097 | `rand` 0.7 | No. It needs the feature `log`, which is off. |
 
 OpenDP's requirements allow no newer version of either, so the workflow that runs `cargo audit` ignores these two.
+
+Two more notices call a crate that the product uses unmaintained, and name no flaw: `chrono` (RUSTSEC-2026-0543) and `humantime` (RUSTSEC-2026-0542). We have not replaced them.

@@ -21,6 +21,12 @@ Each test used the unchanged programs as real processes, repeated every find, an
 | QF | The fixes of the nodes and the agent | `2805b5d9` | 5 |
 | QG | The fixes of the Python package | `2805b5d9` | 9 |
 | QH | The sites' notes of other work, and the fixes of QE and QF | `b0920d25` | 5 |
+| YC | The core, with a record of clients | `e87f86a5` | 7 |
+| ZC | The clients and algorithms | `e87f86a5` | 18 |
+| SC | The operator's tools and the upgrade | `e87f86a5` | 8 |
+| QI | The fixes of the nodes and of series | `0355a3c8` | 8 |
+| QJ | The fixes of the gate and the figures | `0355a3c8` | 7 |
+| QK | The fixes of the best version and the Python package | `0355a3c8` | 11 |
 
 A few bugs were found twice. About half of the finds from Q on were caused by a fix, or were a gap in one. Most of those came from two fixes that were each tested alone, such as the check for a stale weight beside the site that only scores.
 
@@ -31,11 +37,15 @@ A few bugs were found twice. About half of the finds from Q on were caused by a 
 | F | 14 | 87 | 104 |
 | Y | 12 | 120 | 73 |
 | YB | 36 | 140 | 29 |
+| YC | 37 | 150 | 18 |
 
 Y broke B8, B15, D10, D15, D31, D38, N5, N16, N17, N41, N58 and N88, all through its five finds. *Held* means only that these runs, with 4 to 20 sites, did not break the promise. [The known issues](../README.md#known-issues) break more. None of about 1,400 versions that were saved under faults was lost or wrong.
 
 YB's new finds broke 18 promises, and known issues alone broke 18 more. It saw no lost data and no wrong mean in 31 random studies with 59 restores and 12 upgrades.
-SB ran the two earlier load scripts with fresh seeds. Of 83 backups, none lost a version, and two failed while an overloaded cluster had no leader for 75 s. We have not shown that the load was the cause.
+SB ran the two earlier load scripts with fresh seeds. Of 83 backups, none lost a version, and two failed while an overloaded cluster had no leader for 75 s. We have not shown that the load was the cause, but YC got waits of 44 to 51 s just by starving the nodes of processor time. YC saw no wrong mean in 31 random studies under faults, and SC lost no version in 89 backups and 96 archivings over cut links.
+
+On `e87f86a5`, 113 of the 131 reproductions of 0.4.0's bugs showed none. H1 is open, X11 is fixed only where `ssh` is the trainer's command, and the scripts of T11 and T14 misjudge the fixed behaviour. Three cases of U1 and U10 read a tensor that forests no longer have, and pass once they read its successor. L9 lacked a tool, and the other ten stop at a new refusal or wait.
+On that commit, [the sepsis study](../examples/sepsis/README.md#on-real-records) also came through a keep rule, a leader's death, backups and a restore.
 
 ## What the fixes cost in time
 
