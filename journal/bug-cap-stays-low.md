@@ -10,17 +10,18 @@
 
 **The tests** are `one_passing_absence_does_not_lower_the_cap_of_a_lone_heavy_site_for_good` and those after it in [`heavy_sites.rs`](../crates/core/ledger/tests/ledger/heavy_sites.rs).
 
-## Three gaps in that fix
+## Four gaps in that fix
 
-Independent tests found them. In the first and the last, two versions of the same seven sites gave one site's update, at cosines of 0.9992 and 0.9997.
+Independent tests found them. In all but the second, two versions of the same seven sites gave one site's update, at a cosine of 0.9992 or more.
 
 | How it showed | The cause | The fix |
 |---|---|---|
 | At a heavy site's fifth absence, the cap did not return (QE4). | Returns were limited to about `log2(n) + 1` in `n` versions, and one that is missed can never be made up. | The limit is gone. |
 | A heavy site failed in the first round and was never counted, but its cap stayed (QE5). | A fall was taken back only to the cap of an earlier step. | The first model counts as a version without a cap. |
 | The same happened in a scoring round, and the study was then extended (YC5). | The scoring round's set was taken for a sum of updates under the low cap. So was a sum of zeros. | A sum without updates binds no cap. |
+| Light sites missed one version, and the heavy site missed the next (QJ1). | The cap returned only right after a sum that had needed the low one. | It returns unless it was already due for the last sum that moved. |
 
-We found a fourth on the way. A light site that failed and delivered twice within one version had all sites saved under the low cap. It now sits that version out, as a heavy one already did.
+We found a fifth on the way. A light site that failed and delivered twice within one version had all sites saved under the low cap. It now sits that version out, as a heavy one already did.
 
 Without the limit, a site that is away every other version would have cost a round at each return. So the cap now returns when the cohort forms, which costs nothing. If that was in vain, it waits for the sites that deliver, until it has next changed.
 A study with named sums always waits for those, since it may not count its whole cohort, and cannot lower the cap again without a waiver. We did not invite the heavy site less often, as the tester proposed, because that leaves out a hospital that works.

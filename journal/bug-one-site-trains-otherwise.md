@@ -30,6 +30,8 @@ To note every slow Flower client would make honest studies wait, and let three o
 **A retry gets no exception.** The first fix passed over a site that the lost sum had already cut short, so that a study with one slow site would not need the root. But the two sums then differ by a few of that site's batches, which says more about single patients than its whole update does.
 The exception is gone. A study with sites to spare leaves enough of them out by itself, and so does not wait. Nor does one in which at least three sites of like weights train until their time is up. `a_site_that_was_cut_short_in_a_lost_sum_is_not_shown_by_the_retry` and the next test have 3, 5 and 12 unequal sites.
 
+An independent test of that change (QJ2) found a needless wait after a sum that was too coarse, for a script that only printed `task.time_left` as it went. A reading that is only turned into text no longer counts. So a script that both prints a reading and hands it to compiled code is now missed, if it also reads the time later.
+
 **Which local tensors (QH3).** The note on them was one bit, so "other tensors" in both sums counted as the same ones. A site that had missed the round before trained with older tensors, lost its state folder, and repeated the step with the first model's. It showed at a cosine of 0.9996.
 The note now says how many steps had led to the tensors. A version's number would not do, since a repeated step makes the same tensors under another. `test_a_site_that_had_older_local_tensors_and_then_none_is_not_shown_by_a_repeated_step` tests it.
 
@@ -39,7 +41,7 @@ The guess about `time_left` can be wrong (the rest of QH2). The expected failure
 
 - A trainer that the clock stops in the first half of its time is not noted.
 - Nor is a Flower client that only hands the number to compiled code, such as `timedelta`, or passes it on as text.
-- A trainer that computes with the number, or a script that reads it only to log it, is noted if it finishes all its work in the second half. It may then be taken to hide another site, or make a repeated step or a retry wait. `task.should_stop` needs no such guess.
+- A trainer that computes with the number, or a script that reads it only at the start or logs it with `%f`, is noted if it finishes all its work in the second half. It may then be taken to hide another site, or make a repeated step or a retry wait. `task.should_stop` needs no such guess.
 - Only what the submitting process of rank 0 does with the time is seen.
 - The package of 0.4.0 notes nothing, even for `should_stop`, and the agent accepts it.
 

@@ -73,6 +73,16 @@ def test_a_script_that_keeps_asking_is_noted_only_if_the_answer_stops_it(model, 
     assert not is_noted(model, SCRIPT, "None", stop, 10)
 
 
+@pytest.mark.parametrize("text", ["str(task.time_left)", "f'{task.time_left:.0f} s left'"])
+def test_a_script_that_only_prints_the_time_as_it_goes_is_not_noted(model, text):
+    assert not is_noted(model, SCRIPT, "None", f"not {text}", 10)
+
+
+def test_a_script_that_plans_in_compiled_code_is_noted_although_it_keeps_printing_that_reading(model):
+    plan = "(first := left(), datetime.timedelta(seconds=first))"
+    assert is_noted(model, SCRIPT, plan, "str(first) and now > plan[1].total_seconds()", 20)
+
+
 BY_TIMEDELTA = ("datetime.timedelta(seconds=left())", "now > plan.total_seconds()", 20)
 
 

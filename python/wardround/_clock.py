@@ -42,8 +42,8 @@ class Clock:
 class Reading(float):
     """Seconds that count once they are computed with, or found to be no more than another number.
 
-    If the script asked for them, they count from the start, unless it only finds them to be more than another
-    number. With unlimited time it would have found the same.
+    If the script asked for them, they count from the start, unless it only prints them, or finds them to be
+    more than another number. With unlimited time it would have found the same.
     """
 
     _clock: Clock | None = None
@@ -53,20 +53,33 @@ class Reading(float):
     def of(self, clock: Clock, was_asked: bool) -> Reading:
         self._clock = clock
         self._count(was_asked)
+        self._look()
         return self
 
     def __reduce__(self) -> tuple[type[float], tuple[float]]:
         """What becomes of a copy cannot be seen, so making one counts."""
         return float, (float(self),)
 
+    def __repr__(self) -> str:
+        self._count(self._is_heeded)
+        return float.__repr__(self)
+
+    def __format__(self, spec: str) -> str:
+        self._count(self._is_heeded)
+        return float.__format__(self, spec)
+
     def _use(self, is_heeded: bool) -> None:
         self._is_heeded |= is_heeded
         self._count(self._is_heeded)
+        self._look()
+
+    def _look(self) -> None:
+        if self._clock is not None:
+            self._clock.left_at_last_look = self._clock.left() or 0.0
 
     def _count(self, counts: bool) -> None:
         if self._clock is not None:
             self._clock.readings_that_count += counts - self._counts
-            self._clock.left_at_last_look = self._clock.left() or 0.0
         self._counts = counts
 
 

@@ -127,8 +127,8 @@ impl fmt::Display for RetryWait {
             }
             Some(ChangedTerms::OtherWork) => {
                 "In one attempt at this step, a site's training was cut short by the time box, or began without its local \
-                 tensors. The same sites' sum would differ from the earlier one by that site's update. If it was cut short \
-                 only this time, the study goes on by itself once it finishes in time. "
+                 tensors. The same sites' sum would differ from the earlier one by that site's update. If the earlier sum had \
+                 its whole training, the study goes on by itself once it finishes in time. "
             }
             Some(ChangedTerms::Bound) => {
                 "An earlier sum on this model clipped a site, and the updates have since outgrown its bound. A sum under a \

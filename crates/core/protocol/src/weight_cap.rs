@@ -145,13 +145,12 @@ impl Charter {
         last: (&[u32], u32),
         next: (&[u32], u32),
     ) -> bool {
-        let ((last_weights, last_idle), (weights, idle)) = (last, next);
-        let has_moved = last_weights.iter().filter(|&&weight| weight > 0).count() > last_idle as usize;
-        weights.iter().any(|&weight| capped(weight, earlier) > low)
-            && has_moved
-            && !is_balanced(earlier, last_weights, last_idle)
-            && is_balanced(earlier, weights, idle)
-            && (self.keeps_its_sites() || shows_a_site(Some(low), earlier, weights, idle))
+        let is_due = |(weights, idle): (&[u32], u32)| {
+            weights.iter().any(|&weight| capped(weight, earlier) > low)
+                && is_balanced(earlier, weights, idle)
+                && (self.keeps_its_sites() || shows_a_site(Some(low), earlier, weights, idle))
+        };
+        is_due(next) && !is_due(last)
     }
 
     /// Checks that the root has signed for a cap this low, in the charter or in a permit that the caller has verified.

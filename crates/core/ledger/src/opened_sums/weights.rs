@@ -227,7 +227,7 @@ impl OpenedSums {
         self.weights.sitting_out.contains(site)
     }
 
-    /// The highest cap of an earlier version that these weights allow, and that the last saved sum did not. It is
+    /// The highest cap of an earlier version that these weights allow, and that the last step that moved did not. It is
     /// set only if the cap could not [rise](Self::raise_cap) later, so that this is the one chance.
     ///
     /// The sites that move have changed anyway, and their sum under the low cap would show as much beside that earlier version.
@@ -239,8 +239,10 @@ impl OpenedSums {
         charter: &Charter,
     ) -> Option<Option<u32>> {
         let before = self.newest().checked_sub(1)?;
-        let last = &self.eras[before];
-        let (low, sites) = (last.weight_cap?, last.opened.last()?);
+        let low = self.eras[before].weight_cap?;
+        let mut eras = (0..=before).rev().map(|era| &self.eras[era]);
+        let last = eras.find(|era| era.has_updates(era.last_sum().sum as usize))?;
+        let sites = last.opened.last()?;
         let &OpenedSum::Recorded { period, idle: Some(last_idle), .. } = last.terms.sums.last()? else {
             return None;
         };

@@ -67,6 +67,20 @@ fn one_passing_absence_does_not_lower_the_cap_of_a_lone_heavy_site_for_good() {
 }
 
 #[test]
+fn the_cap_returns_although_the_heavy_site_was_away_or_nobody_moved_in_between() {
+    const WEIGHTS: [u32; 7] = [2, 2, 2, 2, 80, 2, 2];
+    for (sites, update) in [(4, 0.25), (5, 0.0)] {
+        let mut rig = long_study(7, 4, |_| {});
+        let caps = [(7, 0.25), (5, 0.25), (sites, update), (7, 0.25)].map(|(sites, update)| {
+            rig.update = update;
+            assert!((0..2).any(|_| saves(&mut rig, &WEIGHTS[..sites], 0..sites)));
+            cap(&rig)
+        });
+        assert_eq!((caps, flaw_in_the_log(&mut rig)), ([None, Some(2), Some(2), None], None));
+    }
+}
+
+#[test]
 fn one_idle_step_does_not_lower_the_cap_of_a_lone_heavy_site_for_good() {
     let mut rig = long_study(7, 4, |_| {});
     let caps = [0.25, 0.0, 0.25, 0.25].map(|update| {
