@@ -48,7 +48,8 @@ def baselines(figures: list[Figure], *, believes_every_rise: bool = False) -> Sc
         else:
             measured = [at for at in range(best_at, now) if figures[at].is_measured or at == best_at]
             last = figures[measured[-1]]
-            for other in (figures[at] for at in reversed(measured) if at + 2 >= measured[-1]):
+            if measured[-1] - 1 in measured and len(new.sites) < len(last.sites):
+                other = figures[measured[-1] - 1]
                 last = other if 2 * abs(other.value - new.value) < abs(last.value - new.value) else last
             share = last.records / new.records
             if len(new.sites) > len(last.sites):
@@ -56,10 +57,12 @@ def baselines(figures: list[Figure], *, believes_every_rise: bool = False) -> Sc
             else:
                 is_believed = new.value > last.value * (1 if believes_every_rise else max(1, share))
             floor = max((best.score + new.value - figures[at].value for at in same), default=-np.inf)
-            new.score = max(floor, best.score, last.score_of(new.value) if is_believed else last.score)
+            new.score = max(floor, last.score_of(new.value) if is_believed else last.score)
             is_a_sample = len(new.sites) == len(best.sites) >= max(len(it.sites) for it in earlier[-6:])
             if is_a_sample or not any(it.is_measured for it in earlier[-6:]):
                 score = max(floor, best.score_of(new.value))
+            elif new.score < best.score:
+                score = new.score
             elif same and len(new.sites) > len(best.sites) and new.score == best.score:
                 score = best.score - 1e-12
         if score is not None and score < best.score:

@@ -1,6 +1,6 @@
 # A site's absence can choose the best version
 
-**This bug is open** if a study's sites differ in nearly every round, and if a model gets worse in the very round in which its sites change. No rule can be right in all such cases.
+**This bug is open** if a study's sites differ in nearly every round, and if a model's figure jumps in or just before the round in which its sites change. No rule can be right in all such cases.
 
 **Who found it.** The manual said that the sites of two figures can differ, and the list of known bugs has it as K20.
 
@@ -43,6 +43,9 @@ The table has the mean by which the chosen version's loss over all sites exceeds
 [The rule](../crates/core/protocol/src/charter/panel.rs) now keeps only the list of figures and of ways back, and works out each score from the figures of the version's ancestors. It measures progress between figures of the same sites, and a set's first figure is only its baseline. [The manual](../docs/choosing-a-model.md#keep-the-best-version) has the details.
 A loss that rises as sites leave is no longer always believed. It is put down to those sites if the remaining ones' losses add up to no more than all sites' did before, which is the most that a leaving can explain. The same limit holds for a loss that falls as sites join.
 
+An independent test of this form found that it took a lasting setback for a spike (QK1), threw away a gain that a joining site could not explain (QK2), and applied a mean's limit to an AUROC and a percentage (QK3).
+So only one figure before a leaving can now count as a spike, and such a gain wins. An area's limit goes by pairs of records, which is not strict if the sites' shares of cases differ.
+
 [`bench/best_version.py`](../bench/best_version.py) draws 400 studies of 40 rounds with a patience of 5 for each row. The numbers mean the same as above.
 
 | The sites | Release 0.4.0 | The first rule | Baselines that believe every rise | Baselines (chosen) | A regression |
@@ -51,9 +54,9 @@ A loss that rises as sites leave is no longer always believed. It is put down to
 | One joins late | 6.1 | 0.3 | 0.3 | 0.3 | 1.2 |
 | One leaves for good | 6.0 | 4.7 | 5.3 | 0.4 | 1.3 |
 | One leaves because the model is spoiled | 1.1 | 1.6 | 1.1 | 9.8 | 390 |
-| The same, and each drops out of 10% of rounds | 29 | 13 | 10 | 32 | 133 |
+| The same, and each drops out of 10% of rounds | 29 | 13 | 11 | 33 | 133 |
 | Each drops out of 10% of rounds | 38 | 3.4 | 0.7 | 0.7 | 2.5 |
-| Each drops out of 25% | 48 | 14 | 3.1 | 3.1 | 5.1 |
+| Each drops out of 25% | 48 | 14 | 3.1 | 3.2 | 5.1 |
 | Twelve sites, and 10% | 29 | 6.0 | 3.3 | 3.2 | 1.4 |
 | Twelve sites, and 25% | 46 | 35 | 19 | 19 | 4.7 |
 | Three are invited at random | 53 | 53 | 14 | 12 | 7.3 |

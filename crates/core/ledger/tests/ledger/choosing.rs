@@ -226,6 +226,38 @@ fn a_gain_that_no_newcomer_could_explain_ends_a_long_spike() {
 }
 
 #[test]
+fn a_lasting_setback_is_not_taken_for_a_spike() {
+    let leaver = [(5, 0.6), (5, 0.52), (5, 0.7), (5, 0.7), (4, 0.537), (4, 0.527)];
+    assert_eq!(best(&after_figures(None, &leaver)), 1);
+    let returner = [(5, 0.6), (5, 0.55), (4, 0.5), (4, 0.401), (4, 0.421), (4, 0.441), (5, 0.404)];
+    assert_eq!(best(&after_figures(None, &returner)), 3);
+}
+
+#[test]
+fn a_gain_that_no_newcomer_could_explain_wins_at_once() {
+    assert_eq!(best(&after_figures(None, &[(4, 0.69), (4, 0.75), (5, 0.3), (5, 0.31)])), 2);
+}
+
+#[test]
+fn a_leaver_does_not_hold_back_an_auroc_or_a_percentage() {
+    for (metric, figures) in [("auroc", [0.8, 0.81, 0.69, 0.7]), ("loss", [80.0, 81.0, 75.0, 76.0])] {
+        let rule =
+            BestRule { metric: metric.into(), site: None, mode: Mode::Max, patience: None, min_delta: 0.0 };
+        let mut rig = Rig::signed(INVITED, QUORUM, |it| it.best = Some(rule));
+        amend(&mut rig, |settings| settings.rounds = 9);
+        for ((sites, records), figure) in [(5, 600), (5, 600), (4, 400), (4, 400)].into_iter().zip(figures) {
+            let mut metrics =
+                Metrics { records, auroc_millionths: Some((figure * 1e6) as u32), ..loss(figure) };
+            metrics.provenance.as_mut().unwrap().sites.insert("auroc".into(), 4);
+            rig.seal_with(0..sites);
+            open_sum(&mut rig);
+            rig.order(Decision::Save(edited(rig.numbered_version(), |it| it.metrics = Some(metrics))));
+        }
+        assert_eq!(best(&rig), 3, "{metric}");
+    }
+}
+
+#[test]
 fn a_sample_that_recurs_by_chance_does_not_hold_the_best_version_back() {
     let mut rig = after_figures(None, &[]);
     for (first, figure) in [(0, 0.9), (0, 0.8), (1, 0.7), (2, 0.6), (3, 0.5)] {
@@ -285,7 +317,7 @@ fn a_site_that_joins_late_neither_chooses_the_best_version_nor_uses_up_the_patie
     let rig = after_figures(Some(2), &[(4, 2.0), (4, 1.5), (5, 4.0), (5, 3.5), (5, 3.0), (5, 3.1)]);
     assert_eq!(study(&rig).best().map(|it| (it.version, it.value)), Some((4, 3.0)));
     assert!(!study(&rig).has_patience_run_out());
-    assert_eq!(best(&after_figures(None, &[(4, 2.0), (4, 1.5), (4, 1.6), (5, 0.7), (5, 0.8)])), 1);
+    assert_eq!(best(&after_figures(None, &[(4, 2.0), (4, 1.5), (4, 1.6), (5, 1.0), (5, 1.1)])), 1);
 }
 
 #[test]

@@ -55,8 +55,6 @@ impl Panel {
     const MOST_BASELINES: usize = 6;
     /// After so many figures in a row that were not measured, those use up the patience too.
     const MOST_WITHOUT_PATIENCE: usize = 12;
-    /// In versions.
-    const LONGEST_SPIKE: u64 = 2;
 
     /// Begins with the figures that format 8 kept, and compared as they were: those of the former `bests`, and the `latest`.
     pub fn after_format_8(
@@ -150,14 +148,16 @@ impl Panel {
             let worse = |one: Scale, other: &Scale| {
                 if rule.gain(one.score_of(value), other.score_of(value)) < 0.0 { one } else { *other }
             };
-            let as_the_best = Scale { figure: value, score: best.own_score() };
-            let baseline = floors.iter().fold(worse(self.baseline(new, age, rule.mode), &as_the_best), worse);
+            let baseline = floors.iter().fold(self.baseline(new, age, rule), worse);
             let has_returned = !floors.is_empty() && sites.count > best.sites.count;
             let recent = || self.ancestors().take(Self::MOST_BASELINES);
             let is_a_sample =
                 sites.count == best.sites.count && recent().all(|it| it.sites.count <= sites.count);
             let ranked_by = if is_a_sample || !recent().any(|it| it.is_measured) {
                 Some(best.scale)
+            } else if rule.gain(baseline.score_of(value), best.own_score()) > 0.0 {
+                // The sites that have joined cannot explain this gain.
+                Some(baseline)
             } else {
                 // The model was still improving when the missing sites came back, so it wins the tie.
                 (has_returned && baseline.score_of(value) == best.own_score())
@@ -171,15 +171,18 @@ impl Panel {
     }
 
     /// Links a figure to the last one that was measured since the best, which is `age` figures old. That one may have been
-    /// a spike, so a figure just before it serves instead if it is twice as near.
-    fn baseline(&self, new: &Figure, age: usize, mode: Mode) -> Scale {
-        let measured = || self.ancestors().take(age + 1).filter(|it| it.is_measured || it.was_the_best);
-        let newest = measured().next().expect("the best is among them");
+    /// a spike. If sites have left, which can explain any gain, the figure before it serves instead if it is twice as near.
+    fn baseline(&self, new: &Figure, age: usize, rule: &BestRule) -> Scale {
+        let mut measured = self.ancestors().take(age + 1).filter(|it| it.is_measured || it.was_the_best);
+        let newest = measured.next().expect("the best is among them");
         let distance = |it: &Figure| (it.value - new.value).abs();
-        let recent = measured().take_while(|it| newest.version - it.version <= Self::LONGEST_SPIKE);
-        let last = recent
-            .fold(newest, |nearest, it| if 2.0 * distance(it) < distance(nearest) { it } else { nearest });
-        if new.may_equal(last, mode) {
+        let precedes_a_spike = |it: &&Figure| {
+            it.version + 1 == newest.version
+                && new.sites.count < newest.sites.count
+                && 2.0 * distance(it) < distance(newest)
+        };
+        let last = measured.next().filter(precedes_a_spike).unwrap_or(newest);
+        if new.may_equal(last, rule) {
             Scale { figure: new.value, score: last.own_score() }
         } else {
             last.scale
@@ -209,14 +212,18 @@ impl Figure {
     ///
     /// Errors are not negative, so more sites' errors add up to at least as much as fewer sites' do. What breaks that is the
     /// model's doing, as when a spoiled model is the very reason why a site fails.
-    fn may_equal(&self, last: &Self, mode: Mode) -> bool {
-        let error = |it: &Self| match mode {
+    fn may_equal(&self, last: &Self, rule: &BestRule) -> bool {
+        let perfect = if last.value > 1.0 { 100.0 } else { 1.0 };
+        // An area's errors are pairs of records.
+        let is_an_area = ["auroc", "auprc"].contains(&rule.metric.as_str());
+        let size = |it: &Self| it.records as f64 * if is_an_area { it.records as f64 } else { 1.0 };
+        let error = |it: &Self| match rule.mode {
             Mode::Min => it.value,
-            Mode::Max => 1.0 - it.value,
+            Mode::Max => perfect - it.value,
         };
         let (more, fewer) = if self.sites.count > last.sites.count { (self, last) } else { (last, self) };
         if (1..more.records).contains(&fewer.records) && error(more) >= 0.0 {
-            error(fewer) * fewer.records as f64 <= error(more) * more.records as f64
+            error(fewer) * size(fewer) <= error(more) * size(more)
         } else {
             self.sites.count > last.sites.count || error(self) <= error(last)
         }

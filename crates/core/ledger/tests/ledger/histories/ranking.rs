@@ -123,10 +123,11 @@ impl Ranking {
                 let own = self.line.iter().filter(|it| it.sites == new.sites).map(|it| it.value);
                 let least_offset = best.score() - own.fold(f64::INFINITY, f64::min);
                 let last = since.iter().rfind(|it| it.is_measured).unwrap_or(best);
-                let recent = since.iter().rev().filter(|it| it.is_measured).chain([best]);
                 let distance = |it: &Figure| (it.value - value).abs();
-                let recent = recent.filter(|it| it.version + 2 >= last.version);
-                let last = recent.min_by(|a, b| distance(a).total_cmp(&(2.0 * distance(b)))).unwrap();
+                let before = since[1..].iter().rev().filter(|it| it.is_measured).chain([best]).nth(1);
+                let before =
+                    before.filter(|it| it.version + 1 == last.version && new.sites.len() < last.sites.len());
+                let last = before.filter(|it| 2.0 * distance(it) < distance(last)).unwrap_or(last);
                 let is_believed = new.sites.len() <= last.sites.len() && value > last.value;
                 let baseline = if is_believed { last.offset } else { last.score() - value }.max(least_offset);
                 new.offset = best.offset.max(least_offset);
