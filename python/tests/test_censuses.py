@@ -4,6 +4,7 @@ import pytest
 
 import study
 from cluster import wait_for
+from known_issue import known_issue, promise
 
 
 @pytest.mark.parametrize("case", ["enrols later", "has not run", "stopped", "further sums", "regions"])
@@ -47,3 +48,24 @@ def test_no_census_starts_whose_total_could_give_one_sites_count(scripted, case)
     else:
         assert not starts("second", sites[:3], ("cases", "deaths"))
     assert starts("same", sites, ("cases", "deaths"))
+
+
+@known_issue("waiver-between-censuses")
+def test_no_waiver_lets_a_census_differ_from_another_in_one_further_site(scripted):
+    scripted.open("task.add(cases=10 + site)", samples=[100] * 6)
+
+    def start(name: str, sites: int, rounds: int) -> None:
+        terms = {"name": name, "train": False, "rounds": rounds, "expected_training_s": 600, "quorum": 3}
+        terms |= {"sites": scripted.sites[:sites], "invite": sites, "sums": {"cases": {"limit": 99}}}
+        study.write(scripted.folder, terms)
+        scripted.run(f"study sign study.toml --root root --out {name}.json")
+        scripted.operate(f"study start study.toml --charter {name}.json")
+
+    start("charter", sites=6, rounds=2)
+    scripted.operate("study pause --at-version 1")
+    scripted.start_agents(*scripted.sites)
+    scripted.wait_for_version(1)
+    start("half", sites=3, rounds=1)
+    scripted.run("study sign-waiver charter.json --at-version 1 --site s4 --site s5 --root root --out w.json")
+    waived = scripted.attempt("study allow-retry w.json --study charter --kit operator --timeout 300s")
+    promise(waived.returncode != 0, "the next totals can give the count of s3, whom no waiver names")
