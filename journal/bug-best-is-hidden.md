@@ -10,7 +10,7 @@
 
 A first form gave such a figure at both ends of a rate. An independent test of the fix (QC2) had an untrained model find no case. Its bound flattered it, so it became the best and ended the study. A bound is now given only at the end that the rule favours, where it understates, and only if there are at least two least cells of records.
 
-A loss that is a rate of errors, and a low rate in percent, at first got no such figure, and now do. A total of 300 may be 3 mistakes in percent or 300 as a fraction. The bound for percent holds in both cases, and is given only if few records are unusual.
+A loss that is a rate of errors, and a low rate in percent, at first got no such figure, and now do. A total of 300 may be 3 mistakes in percent or 300 as a fraction. The bound for percent holds in both cases, and is given only if few records are unusual. A loss does not count those, so it gets none (QK6).
 
 Ranking by the true figure would have put it into the replicated log, and the order of the versions would have told of the hidden counts.
 

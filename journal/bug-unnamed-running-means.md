@@ -6,7 +6,7 @@
 
 **The cause.** Signing found the mean that belongs to a name in `running_variances` only by its number.
 
-**The fix.** If it then knows fewer means than variances, and the study does not step by the plain mean, it asks for `running_means`. Guessing the names would have changed the first model of study files that are signed already.
+**The fix.** If it then knows fewer means than variances, and the study blurs (QK11) or does not step by the plain mean, it asks for `running_means`. Guessing the names would have changed the first model of study files that are signed already.
 
 **The test** is the last in [`test_batch_norm.py`](../python/tests/test_batch_norm.py).
 

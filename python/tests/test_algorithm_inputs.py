@@ -131,7 +131,8 @@ def test_the_nulls_of_arrow_are_missing_even_if_numpy_gets_a_category_for_them(m
 
 def test_the_gaps_of_a_categorical_are_missing_in_a_frame_of_whole_numbers():
     frame = pd.DataFrame({0: [1, 2], 1: pd.Categorical([3, None])})
-    for values in frame, frame.to_numpy(), frame.to_numpy().astype(np.float32):
+    narrow = pd.DataFrame({0: np.int32([1, 2]), 1: pd.Categorical([3, None], np.int32([3]))})
+    for values in frame, frame.to_numpy(), frame.to_numpy().astype(np.float32), narrow.to_numpy():
         assert to_floats(values, missing=-1).tolist() == [[1, 3], [2, -1]]
 
 

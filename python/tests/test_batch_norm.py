@@ -91,5 +91,6 @@ def test_a_running_mean_whose_name_says_nothing_is_asked_for_and_gets_the_plain_
     scripted.open("new = {name: 80 + draw(256, site, len(name)) for name in new}")
     keys = {"optimizer": {"name": "FedAdam"}, "running_variances": ["bn/var"], "max_abs_update": 1000}
     assert not scripted.sign(LAYER, **keys)
+    assert not scripted.sign(LAYER, running_variances=["bn/var"], blur=["*"])
     assert scripted.saves(1, LAYER, running_means=["bn/mean"], **keys)
     assert scripted.model(1)["bn/mean"].mean() == pytest.approx(80, abs=1)

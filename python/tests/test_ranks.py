@@ -363,6 +363,27 @@ def test_ranks_that_are_started_inside_a_round_stop_at_the_same_batch(model, tmp
         assert agent.receive()["kind"] == "update"
 
 
+def test_of_the_ranks_that_are_started_inside_a_round_only_the_first_may_add(model, tmp_path):
+    script = f"""
+        import multiprocessing, torch.distributed as group
+
+        def work(rank):
+            group.init_process_group("gloo", "file://{tmp_path}/store", rank=rank, world_size=2)
+            group.barrier()
+            task.add(total=7)
+
+        for task in wardround.connect(samples=1):
+            children = [multiprocessing.get_context("fork").Process(target=work, args=[it]) for it in (0, 1)]
+            [it.start() for it in children], [it.join() for it in children]
+            assert [it.exitcode for it in children] == [0, 1]
+            task.submit(task.weights)
+    """
+    with Agent.running(script) as agent:
+        agent.give(model, sums={"total": {"shape": [], "limit": 99}})
+        assert json.loads(agent.stream.readline())["kind"] == "sum"
+        assert np.frombuffer(agent.stream.read(8)).tolist() == [7]
+
+
 def test_a_rank_with_more_batches_is_answered_while_the_others_wait_for_it(model):
     script = """
         for task in wardround.connect(samples=1, sharded=True):

@@ -51,15 +51,21 @@ def _received(duplicate: Any) -> Marks:
 
 def agree_in_group(key: str, proposed: bool) -> bool:
     """If the children are ranks of PyTorch, as under `ddp_spawn`, the first to ask fixes the answer."""
-    distributed = sys.modules.get("torch.distributed")
-    if (
-        distributed
-        and distributed.is_available()
-        and distributed.is_initialized()
-        and distributed.get_world_size() > 1
-    ):
+    if distributed := _group():
         # The store ends with rank 0, and then nobody is left to agree with.
         with contextlib.suppress(RuntimeError):
             store = distributed.distributed_c10d._get_default_store()
             return bool(store.compare_set(f"wardround/{key}", "", str(proposed)) == b"True")
     return proposed
+
+
+def is_a_further_rank() -> bool:
+    return bool((distributed := _group()) and distributed.get_rank() > 0)
+
+
+def _group() -> Any:
+    """`torch.distributed`, if this process is one of several ranks."""
+    distributed = sys.modules.get("torch.distributed")
+    if distributed and distributed.is_available() and distributed.is_initialized():
+        return distributed if distributed.get_world_size() > 1 else None
+    return None

@@ -48,9 +48,9 @@ def read(value: Any, *, allows_times: bool = False) -> tuple[Floats, NDArray[np.
         if not allows_times:
             raise ValueError(_TIMES)
         is_missing = is_missing | np.isnat(array)
-    elif array.dtype in (np.int64, np.float32, np.float64):
+    elif array.dtype in (np.int32, np.int64, np.float32, np.float64):
         # `to_numpy` gives this for a categorical's gaps in a frame of whole numbers.
-        is_missing = is_missing | (array == -(2**63))
+        is_missing = is_missing | (array == (-(2**31) if array.dtype == np.int32 else -(2**63)))
     elif array.dtype.kind in "cV":
         raise ValueError(f"the values have the type {array.dtype}; pass real numbers")
     if not is_missing.any():

@@ -41,7 +41,7 @@ def in_signed_order(inputs: Any, task: wardround.Task, count: int) -> Floats:
         raise ValueError(
             "the records have named columns, but the study signed no names, so another site's may be in "
             "another order. Sign a study whose `terms` has the list of names. Or agree on one order with "
-            "all sites, and pass a plain array, as in `frame[order].to_numpy()`"
+            "all sites, and pass a plain array, as in `frame[order].astype(float).to_numpy()`"
         )
     elif wrong := [name for name in names if own.count(name) != 1]:
         raise ValueError(f"the study needs exactly one column of each of these names: {wrong}")

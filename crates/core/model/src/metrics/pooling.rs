@@ -180,7 +180,7 @@ fn as_a_loss(loss: Tally, sites: u32) -> Tally {
         Some(Part { value, .. }) if value == 0.0 || Some(value) == loss.records.map(|it| it as f64) => None,
         Some(Part { value, .. }) => Some(Part { value, sites }),
     };
-    Tally { total, sites_with_misses: sites, unusual: Part { value: 0, sites: 0 }, ..loss }
+    Tally { total, sites_with_misses: sites, unusual: Part { value: u64::MAX, sites: 0 }, ..loss }
 }
 
 /// How many sites have records for a metric, and its words after the head. `None` if they are too few, or if a site

@@ -43,8 +43,8 @@ pub enum BadTensors {
     )]
     NoMean(String),
     #[error(
-        "the first model does not show which running means belong to `running_variances`, so this study's optimizer would \
-         treat them as trained. Name them in `running_means`, or write `running_means = []` if there are none"
+        "the first model does not show which running means belong to `running_variances`, so this study's optimizer or \
+         blur would treat them as trained. Name them in `running_means`, or write `running_means = []` if there are none"
     )]
     UnknownMeans,
     #[error(
@@ -99,7 +99,7 @@ impl StudyFile {
         let names_variances = self.running_variances.as_ref().is_some_and(|names| !names.is_empty());
         let lacks_means =
             names_variances && self.running_means.is_none() && first_model.layout().lacks_running_means();
-        if lacks_means && !charter.steps_by_the_plain_mean() {
+        if lacks_means && !(charter.steps_by_the_plain_mean() && self.blur.is_empty()) {
             return Err(BadTensors::UnknownMeans);
         }
         let fixed = averaged.numbered_counters().filter(|counter| charter.limits.of(counter) == 0.0);
