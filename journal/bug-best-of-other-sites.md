@@ -45,6 +45,7 @@ A loss that rises as sites leave is no longer always believed. It is put down to
 
 An independent test of this form found that it took a lasting setback for a spike (QK1), threw away a gain that a joining site could not explain (QK2), and applied a mean's limit to an AUROC and a percentage (QK3).
 So only one figure before a leaving can now count as a spike, and such a gain wins. An area's limit goes by pairs of records, which is not strict if the sites' shares of cases differ.
+Any link is a guess, so its harm is limited too. The version that 0.4.0 would have chosen is never deleted, and a figure that beats all earlier ones uses up no patience.
 
 [`bench/best_version.py`](../bench/best_version.py) draws 400 studies of 40 rounds with a patience of 5 for each row. The numbers mean the same as above.
 

@@ -23,6 +23,8 @@ pub(crate) struct Scores {
     pub shown: Since9<ShownFigures>,
     panel: Since9<Panel>,
     best: Since9<Option<(u64, Ranked)>>,
+    /// The version with the best figure as it is. It may be the true best, if the panel has linked two sets wrongly.
+    best_as_shown: Since9<Option<(u64, f64)>>,
     /// Format 8 kept the figures of only some of the versions before this one.
     all_kept_from: Since9<u64>,
     /// The best versions that going back has given up, until another round is counted. The root may yet undo that.
@@ -61,6 +63,10 @@ impl Scores {
         Some(Best { version, metric: rule.metric.clone(), site: rule.site.clone(), value })
     }
 
+    pub fn best_as_shown(&self) -> Option<u64> {
+        self.best_as_shown.map(|(version, _)| version)
+    }
+
     /// The versions that would be the best again if the last ways back were undone.
     pub fn given_up_bests(&self) -> impl Iterator<Item = u64> {
         self.given_up.iter().copied()
@@ -71,6 +77,7 @@ impl Scores {
         let bests = std::mem::take(&mut self.bests);
         *self.panel = Panel::after_format_8(charter, &bests, self.latest.as_ref(), sites_of);
         *self.best = bests.last().map(|&(version, figure)| (version, Ranked::as_shown(figure)));
+        *self.best_as_shown = bests.last().copied();
         *self.all_kept_from = newest;
     }
 
@@ -118,6 +125,7 @@ impl Scores {
         let Some(rule) = charter.best.as_ref().filter(|_| !format.is_8()) else { return };
         self.given_up.extend(self.best.map(|(best, _)| best));
         self.panel.go_back(copy, version);
+        *self.best_as_shown = self.panel.best_as_shown(rule, |it| !is_deleted(it));
         // If the true best is lost, the few figures of format 8 alone could make the untrained model the best.
         let is_known = self.panel.best(rule, |_| true).is_some_and(|(best, _)| !is_deleted(best))
             || self.panel.best(rule, |it| it >= *self.all_kept_from && !is_deleted(it)).is_some();
@@ -139,6 +147,10 @@ impl Scores {
         self.latest = metrics;
         self.given_up.clear();
         let (rule, metrics) = charter.best.as_ref().zip(self.latest.as_ref())?;
+        let shown = rule.figure(metrics)?;
+        if !format.is_8() && self.best_as_shown.is_none_or(|(_, best)| rule.gain(shown, best) > 0.0) {
+            *self.best_as_shown = Some((version, shown));
+        }
         let figure = if format.is_8() {
             rule.figure(metrics).map(Ranked::as_shown)
         } else {

@@ -226,6 +226,16 @@ fn a_gain_that_no_newcomer_could_explain_ends_a_long_spike() {
 }
 
 #[test]
+fn a_doubtful_link_neither_ends_the_study_nor_deletes_the_version_with_the_best_figure() {
+    let mut rig = with_patience(100);
+    assert_eq!(retain(&mut rig, |it| it.last = 2), Outcome::Done);
+    report(&mut rig, &[(5, 3.0), (5, 2.0), (5, 2.9), (4, 1.0), (4, 0.8), (4, 0.6)]);
+    assert!(best(&rig) == 1 && !study(&rig).has_patience_run_out());
+    report(&mut rig, &[(4, 0.7)]);
+    assert_eq!(kept(&rig), [1, 5, 6, 7]);
+}
+
+#[test]
 fn a_lasting_setback_is_not_taken_for_a_spike() {
     let leaver = [(5, 0.6), (5, 0.52), (5, 0.7), (5, 0.7), (4, 0.537), (4, 0.527)];
     assert_eq!(best(&after_figures(None, &leaver)), 1);

@@ -112,6 +112,9 @@ impl Panel {
                 .take_while(|it| !it.is_measured)
                 .nth(Self::MOST_WITHOUT_PATIENCE - 1)
                 .is_some();
+        // The link between two sets of sites may be wrong, so it never ends a study at its best figure so far.
+        let uses_patience =
+            uses_patience && self.ancestors().any(|it| rule.gain(value, it.value) <= rule.min_delta);
         let ranked = new.score.map(|score| Ranked { figure: value, score, uses_patience });
         self.figures.push(new);
         ranked
@@ -132,6 +135,12 @@ impl Panel {
                     if rule.gain(later.1.score, earlier.1.score) > 0.0 { later } else { earlier }
                 },
             )
+    }
+
+    /// The same by the figures as they are, whichever sites they came from.
+    pub fn best_as_shown(&self, rule: &BestRule, is_wanted: impl Fn(u64) -> bool) -> Option<(u64, f64)> {
+        let wanted = self.ancestors().filter(|it| is_wanted(it.version)).map(|it| (it.version, it.value));
+        wanted.reduce(|later, earlier| if rule.gain(later.1, earlier.1) > 0.0 { later } else { earlier })
     }
 
     /// Gives a figure its scale and score, unless it is the first.

@@ -282,7 +282,10 @@ impl Promises {
             || rule.versions.iter().any(|&named| step_of(named) == step_of(version));
         let reasons = [
             (Promise::KeepsWhatTheRuleKeeps, is_in_the_rule),
-            (Promise::KeepsTheBest, rule.last > 0 && self.best() == Some(version)),
+            (
+                Promise::KeepsTheBest,
+                rule.last > 0 && [self.best(), self.ranking.best_as_shown()].contains(&Some(version)),
+            ),
             (
                 Promise::KeepsTheBest,
                 rule.last > 0 && !self.course.is_finished && self.ranking.given_up.contains(&version),

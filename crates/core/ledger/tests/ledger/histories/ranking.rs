@@ -42,6 +42,14 @@ impl Ranking {
         self.least(|it| !it.is_lost).map(|at| self.line[at].version)
     }
 
+    pub fn best_as_shown(&self) -> Option<u64> {
+        self.line
+            .iter()
+            .filter(|it| !it.is_lost)
+            .min_by(|a, b| a.value.total_cmp(&b.value))
+            .map(|it| it.version)
+    }
+
     /// A version that the `best` one's own sites have scored better. This does not depend on how other sites are compared.
     pub fn better_on_the_same_sites(&self, best: u64) -> Option<u64> {
         let own = &self.line[self.least(|it| it.version == best)?];
@@ -59,7 +67,8 @@ impl Ranking {
         let is_sampled =
             self.line.last_chunk::<12>().is_some_and(|last| last.iter().all(|it| !it.is_measured));
         let Some(new) = self.add(version, metrics, sites, study).filter(|it| it.is_ranked) else { return };
-        self.misses += u32::from(new.is_measured || is_sampled);
+        let is_a_record = self.line.iter().rev().skip(1).all(|it| new.value < it.value);
+        self.misses += u32::from((new.is_measured || is_sampled) && !is_a_record);
         if self.to_beat.is_none_or(|to_beat| new.score() < to_beat) {
             (self.to_beat, self.misses) = (Some(new.score()), 0);
         }
