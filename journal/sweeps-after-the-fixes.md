@@ -37,6 +37,9 @@ Each line ran once at `c1c7f6c1`. The liveness searches, the three model checks,
 | 2 operated | Named sums keep their sites | 740 | [A leak](bug-kept-sites-of-another-sum.md), which is fixed |
 | 2 operated, and 1 | The best version is right, and is kept | 983, 1271 | The checker counted a shown site among those of a pooled figure. Both seeds pass since it leaves those out |
 
+A later run of that line found [a verifier that rejected two honest logs](bug-scored-set-fails-the-audit.md), which is fixed. **The line still fails.** The attacker reports 12 of the 3,000 histories in which going back halves the learning rate, and seed 1271 had the wrong best version again.
+We traced only seed 743 of the twelve. Its site first takes part after the rate has fallen to a sixteenth, and the attacker measures each update by its own largest size, so it probably overrates that site sixteenfold. We have not confirmed that.
+
 ## The runbook
 
 `make pytest/runbook` takes its commands from the manual's pages, and follows their steps on real processes. A further test fails if a section with steps or commands is not played.

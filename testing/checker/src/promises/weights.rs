@@ -64,8 +64,7 @@ pub fn check(run: &Run, found: &mut Findings) {
                     "weights.cap_called_for",
                     cap_of_version.values().next_back() == Some(&lowest)
                         || before.is_some_and(|&last| last <= lowest)
-                            && (weight_cap.is_none()
-                                || cap_of_step.range(..step).any(|(_, &cap)| cap == lowest)),
+                            && cap_of_step.range(..step).any(|(_, &cap)| cap == lowest),
                     "line {seq} does not go back to an earlier version's cap"
                 );
                 // Sums under two caps must still hide each site, which is checked when the second is opened.

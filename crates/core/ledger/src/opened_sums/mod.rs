@@ -281,12 +281,13 @@ impl OpenedSums {
         recorded.map_or_else(|| self.likely_origin_of(index), |(_, &it)| it)
     }
 
-    /// The origin of a version that is made from the last sum. A fall of the cap for a sum of zeros binds no later step.
+    /// The origin of a version that is made from the last sum. A fall of the cap for a sum of zeros binds no later step,
+    /// if an earlier one had a higher cap.
     fn next_origin(&self) -> Origin {
         let (era, before) = (&self.eras[self.newest()], self.origin().weight_cap);
         let origin = era.last_sum();
         let has_fallen = capped(u32::MAX, origin.weight_cap) < capped(u32::MAX, before);
-        if has_fallen && !era.has_updates(origin.sum as usize) {
+        if has_fallen && self.newest() > 0 && !era.has_updates(origin.sum as usize) {
             Origin { weight_cap: before, ..origin }
         } else {
             origin

@@ -101,6 +101,13 @@ fn no_order_of_an_operators_acts_breaks_a_promise() {
     assert!(broken.is_empty(), "{broken:#?}");
 }
 
+#[test]
+fn the_log_verifies_where_a_scoring_rounds_set_is_opened_again_after_a_training_round() {
+    for (seed, rules) in [(1382, Rules::Newest), (1132, Rules::Upgraded)] {
+        assert_eq!(History::operated(seed, rules).get(&Promise::LogVerifies), None);
+    }
+}
+
 /// The other promises may have been broken before the upgrade.
 #[test]
 fn a_study_goes_on_and_its_log_verifies_whenever_it_is_upgraded() {

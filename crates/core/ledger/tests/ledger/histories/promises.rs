@@ -77,6 +77,8 @@ pub struct Promises {
 struct Version {
     hash: Digest,
     era: usize,
+    /// The sites of the step that made it.
+    sites: Option<BTreeSet<Name>>,
     has_met_a_target: bool,
     is_deleted: bool,
 }
@@ -204,8 +206,10 @@ impl Promises {
                     seen,
                 );
                 self.last_saved = *version;
-                self.versions.insert(*version, Version { hash: *hash, era: era + 1, ..Version::default() });
-                let are_the_same = self.note_sites(era, sites.iter().cloned().collect());
+                let counted = BTreeSet::from_iter(sites.iter().cloned());
+                let are_the_same = self.note_sites(newest, counted.clone());
+                let made = Version { hash: *hash, era: era + 1, sites: Some(counted), ..Version::default() };
+                self.versions.insert(*version, made);
                 self.require(Promise::SameSites, are_the_same || !study.charter.body.keeps_its_sites(), seen);
                 self.ranking.note_training_round(newest, metrics, sites, study);
             }
@@ -303,14 +307,16 @@ impl Promises {
         let Version { hash, era, .. } = self.versions[&from];
         let has_bytes = self.keeping.files.contains(&hash);
         self.require(Promise::VersionsHaveBytes, has_bytes, || format!("version {to} copies {from}"));
-        self.versions.insert(to, Version { hash, era, ..Version::default() });
+        let sites = self.versions[&from].sites.clone();
+        self.versions.insert(to, Version { hash, era, sites, ..Version::default() });
         self.keeping.end_the_rule_of_a_finished_study();
     }
 
     /// Takes the sites of a saved step, and returns whether they are those that a study with named sums must keep to.
-    fn note_sites(&mut self, era: usize, sites: BTreeSet<Name>) -> bool {
-        let before = self.eras.entry(era.saturating_sub(1)).or_default().sites.clone();
-        let own = self.eras.entry(era).or_default();
+    fn note_sites(&mut self, base: u64, sites: BTreeSet<Name>) -> bool {
+        let base = &self.versions[&base];
+        let own = self.eras.entry(base.era).or_default();
+        let before = base.sites.clone().or(own.sites.take());
         let waived = std::mem::take(&mut own.waived);
         own.sites = Some(sites.clone());
         before.is_none_or(|before| (&before ^ &sites).is_subset(&waived))
