@@ -110,7 +110,7 @@ fn a_silent_cheat_that_the_quorum_needs_is_asked_again_ever_more_rarely() {
 }
 
 #[test]
-fn a_silent_cheat_that_the_quorum_needs_costs_two_rounds_and_then_waits_for_an_operator() {
+fn a_silent_cheat_that_the_quorum_needs_is_a_suspect_after_two_rounds_and_an_operator_can_end_that() {
     let mut alliance = Alliance::new(4, "invite = 4\nquorum = 4\ncolluders = 1");
     alliance.save(1);
     alliance.plot = Plot::new([CHEAT], Garbage::Noise, Defence::Silence);

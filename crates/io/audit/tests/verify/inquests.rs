@@ -139,6 +139,25 @@ fn a_site_that_owes_two_inquests_is_invited_only_once_it_has_answered_or_was_rei
 }
 
 #[test]
+fn a_suspect_is_invited_only_after_a_pause_that_doubles() {
+    // Rounds 3 and 4 are invited so many seconds late. All other lines keep their times.
+    let is_refused = |pauses_s: [u64; 2]| {
+        let spoil = |case: Case, round| case.ending(Some(AbortReason::Garbage)).then([opened(round)]);
+        let mut story = [2, 3].into_iter().fold(with_one_silent(), spoil).saving(1).story;
+        story.events.push(("end".into(), Step::Sign));
+        story.sign_uploads_for(wardround_protocol::Charter { max_rounds: 100, ..charter() }.digest());
+        let lines = story.lines_with(|line| {
+            if let Event::Invited { round: round @ 3.., .. } = line.event {
+                line.at = line.at + std::time::Duration::from_secs(pauses_s[round as usize - 3]);
+            }
+        });
+        let flaw = story.verify(&text(&lines)).err();
+        flaw.inspect(|(_, flaw)| assert_eq!(*flaw, Flaw::StillOwes(name("a")))).is_some()
+    };
+    assert_eq!([[299, 600], [300, 599], [300, 600]].map(is_refused), [true, true, false]);
+}
+
+#[test]
 fn a_silent_site_is_excused_only_after_sixteen_versions() {
     let excused = |site| [Event::Excused { round: 1, site: name(site) }, closed(false)];
     assert_eq!(with_one_silent().then([closed(false)]).flaw(), Some(Flaw::StillOwes(name("a"))));
