@@ -7,8 +7,8 @@ use rand::rngs::Xoshiro256PlusPlus;
 
 use super::world::Outline;
 use super::{
-    Blow, COORDINATOR_MOMENTS, FIRST_BLACKOUT_SEED, FIRST_PROVEN_SEED, FIRST_TIMELY_DELAY_SEED, lost_disk,
-    majority_down_and_disk_lost, moment, one_of,
+    Blow, CLOCK_PAST_ALL_MEMBERSHIPS, COORDINATOR_MOMENTS, FIRST_BLACKOUT_SEED, FIRST_PLAYABLE_SEED,
+    FIRST_PROVEN_SEED, FIRST_TIMELY_DELAY_SEED, lost_disk, majority_down_and_disk_lost, moment, one_of,
 };
 
 pub struct Events<'a> {
@@ -113,7 +113,13 @@ impl<'a> Events<'a> {
     }
 
     fn overlapping_fault(&mut self) {
-        let (blow, rounds) = (self.blow(), self.rounds().0);
+        let (blow, (mut rounds, mut in_every_attempt)) = (self.blow(), self.rounds());
+        while self.seed >= FIRST_PLAYABLE_SEED
+            && in_every_attempt
+            && blow.action == CLOCK_PAST_ALL_MEMBERSHIPS
+        {
+            (rounds, in_every_attempt) = self.rounds();
+        }
         self.fault(&blow, &rounds);
     }
 
@@ -199,7 +205,9 @@ impl<'a> Events<'a> {
             4 if self.is_rare() => "\"slow_training\"\nfactor = 50\n".into(),
             4 => "\"slow_training\"\nfactor = 5\n".into(),
             _ if self.is_rare() => {
-                while self.seed >= FIRST_TIMELY_DELAY_SEED && is_after_uploading(&at) {
+                while self.seed >= FIRST_TIMELY_DELAY_SEED && is_after_uploading(&at)
+                    || self.seed >= FIRST_PLAYABLE_SEED && at.starts_with("uploads:")
+                {
                     at = self.moment();
                 }
                 format!("\"delay_upload\"\nuntil = {:?}\n", self.moment())

@@ -27,6 +27,9 @@ const FIRST_SICKNESS_SEED: u64 = 60_000;
 const FIRST_UNUSUAL_HOSPITALS_SEED: u64 = 70_000;
 /// Seeds from this one on may also declare a `precision`, cheat on their proofs and flip bits.
 const FIRST_PROVEN_SEED: u64 = 80_000;
+/// Seeds from this one on begin no `delay_upload` after some uploads, and end all memberships by a wrong clock in at most one
+/// attempt at a version. The first may find no upload to delay, and no study can get past the second.
+const FIRST_PLAYABLE_SEED: u64 = 300_000;
 
 /// A small world and its events, drawn from the whole vocabulary. Its quorum may be tight, but can be reached.
 pub fn any_scenario(seed: u64) -> String {
@@ -79,8 +82,9 @@ const SICKNESSES: [&str; 16] = [
     "'shift_clock'\nhours = 13",
     "'shift_clock'\nhours = 25",
     "'shift_clock'\nhours = -25",
-    "'shift_clock'\nhours = 20000",
+    CLOCK_PAST_ALL_MEMBERSHIPS,
 ];
+const CLOCK_PAST_ALL_MEMBERSHIPS: &str = "'shift_clock'\nhours = 20000";
 /// A sickness lasts this many times as long as another fault, so that many outlast the time to notice them.
 const SICKNESS_STRETCH: f64 = 3.0;
 
@@ -184,6 +188,16 @@ mod tests {
             Moment::MidUpload,
         ];
         assert_eq!(moments_of_delays(FIRST_TIMELY_DELAY_SEED), timely.into());
+    }
+
+    #[test]
+    fn only_earlier_seeds_delay_after_some_uploads_or_end_all_memberships_in_every_attempt() {
+        for words in [["delay_upload", "at = \"uploads:"], ["hours = 20000", "rounds = ["]] {
+            let has_both = |event: &str| words.iter().all(|word| event.contains(word));
+            let is_drawn =
+                |first: u64| (first..first + 1_000).any(|seed| any_scenario(seed).split("[[").any(has_both));
+            assert!(is_drawn(FIRST_PLAYABLE_SEED - 1_000) && !is_drawn(FIRST_PLAYABLE_SEED), "{words:?}");
+        }
     }
 
     #[test]
