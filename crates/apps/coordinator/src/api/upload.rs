@@ -100,7 +100,10 @@ pub async fn receive(
     };
     let verdict = match ending {
         Ending::Judged(verdict) => verdict,
-        Ending::Logged { reason, seq } => return Err(Failure::Refused { reason, seq }),
+        Ending::Logged { reason, seq } if slot.take_line() => {
+            return Err(Failure::Refused { reason, seq });
+        }
+        Ending::Logged { reason, .. } => Verdict::Refused(reason),
     };
     let admission = match verdict {
         // The verdict can reach this node late, when the acceptance has been voided and the site has offered its upload

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -36,6 +36,7 @@ pub struct Slot {
     state: Mutex<State>,
     memory: Mutex<Option<Claim>>,
     ending: watch::Sender<Option<Ending>>,
+    is_line_taken: AtomicBool,
 }
 
 /// The lengths of an upload, in bytes.
@@ -99,7 +100,7 @@ impl Slot {
         let began = Instant::now();
         let state =
             State::Filling(Filling { tail: BytesMut::new(), turn: Turn(0), last_stride: began }).into();
-        let (copied, fetching, received, ending) = Default::default();
+        let (copied, fetching, received, ending, is_line_taken) = Default::default();
         Self {
             upload,
             size,
@@ -111,6 +112,7 @@ impl Slot {
             state,
             memory: Some(memory).into(),
             ending,
+            is_line_taken,
         }
     }
 
@@ -251,6 +253,11 @@ impl Slot {
     pub async fn ending(&self) -> Ending {
         let mut ending = self.ending.subscribe();
         ending.wait_for(Option::is_some).await.ok().and_then(|it| *it).unwrap_or(Verdict::Again.into())
+    }
+
+    /// The line of an [`Ending::Logged`] counts one request, so this is true only for the first that asks.
+    pub fn take_line(&self) -> bool {
+        !self.is_line_taken.swap(true, Relaxed)
     }
 
     /// Takes bytes from `piece`, and returns the chunk that they complete with its number.

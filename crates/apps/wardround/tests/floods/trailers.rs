@@ -78,6 +78,27 @@ async fn a_site_that_sends_its_upload_again_and_again_has_it_verified_once() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn each_request_that_waits_for_one_false_proof_is_counted_in_the_log() {
+    let ward = one_node_and_endless_sites().await;
+    let (kit, node) = (&ward.alliance.sites[0], &Node::all(&ward.alliance.sites[0])[0]);
+    let dealt = within(Dealt::wait_for(&ward, kit)).await;
+    let (upload, body) = dealt.by_hand().upload_with(1, |proven| proven.proof[40] ^= 1);
+    let answers = within(join_all((0..8).map(|_| send(node, &upload, &body)))).await;
+    let told = Vec::from_iter(answers.iter().filter_map(|answer| match answer {
+        Err(Error::Refused { seq, .. }) => *seq,
+        _ => None,
+    }));
+    assert!(!told.is_empty(), "{answers:?}");
+    let lines = ward.audit().await;
+    for seq in &told {
+        let Event::Refused { count, .. } = lines[*seq as usize].event else {
+            panic!("line {seq} is no refusal")
+        };
+        assert!(told.iter().filter(|it| *it == seq).count() <= count as usize, "{answers:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_false_proof_convicts_its_site_and_costs_no_round() {
     let ward = Ward::open_here(3, PARAMETERS, "expected_training_s = 600", |_| None).await;
     let (cheat, nodes) = (&ward.hostile_sites()[0], Node::all(&ward.hostile_sites()[0]));
