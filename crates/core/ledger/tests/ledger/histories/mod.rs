@@ -47,11 +47,19 @@ fn no_history_lets_a_reader_solve_for_a_site_that_no_waiver_names() {
 
 #[test]
 fn nor_does_one_under_a_fixed_norm_in_which_going_back_changes_the_learning_rate() {
-    attack_all(count_or(30), |seed| {
-        let history =
-            History::new(seed, false, |charter, _| charter.limits.clip_norm = ClipNorm::Fixed(0.01));
-        History { rate_after_going_back: 0.5, ..history }.played()
-    });
+    attack_all(count_or(30), with_a_falling_rate);
+}
+
+#[test]
+#[should_panic(expected = "known issue: waiver-uncovers-two-others")]
+fn nor_does_one_in_which_waived_sites_repeat_their_sum_under_another_rate() {
+    let leak = with_a_falling_rate(1006).leak;
+    assert!(leak.is_none(), "known issue: waiver-uncovers-two-others: {leak:?}");
+}
+
+fn with_a_falling_rate(seed: u64) -> History {
+    let history = History::new(seed, false, |charter, _| charter.limits.clip_norm = ClipNorm::Fixed(0.01));
+    History { rate_after_going_back: 0.5, ..history }.played()
 }
 
 /// It comes back to a lost sum after two restores, when another site is the idle one.
@@ -480,7 +488,8 @@ impl History {
 
     fn attack(&mut self, era: usize, terms: Vec<(f64, f64)>) {
         let sums = self.sums.entry(era).or_default();
-        sums.push(terms);
+        // Scaling a whole sum changes nothing that it shows. But a site that joins at a lower rate must not seem larger for that.
+        sums.push(terms.into_iter().map(|(weight, sent)| (weight, sent / f64::from(self.rate))).collect());
         // An update that dwarfs the others shows in any sum, which is a known issue. So each is measured by the most that
         // clipping has left of it.
         let most_left = |site: usize| sums.iter().map(|sum| sum[site].1).fold(f64::MIN_POSITIVE, f64::max);
