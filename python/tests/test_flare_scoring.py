@@ -6,6 +6,7 @@ import pytest
 
 from alliance import command
 from cluster import TIMEOUT_S
+from known_issue import known_issue, promise
 from test_other_clients import flare_site
 
 FLARE_CLIENT = """
@@ -46,3 +47,20 @@ def test_a_flare_site_with_one_sample_is_told_why_and_still_takes_part(
         agent.give(model)
         assert [agent.receive()["kind"] for _ in range(2)] == ["evaluation", "update"]
     assert "--records" in capfd.readouterr().err
+
+
+@known_issue("flare-mixes-losses")
+def test_one_flare_sites_training_loss_is_not_pooled_with_the_others_validation(mishaps, frameworks_python):
+    metrics = '{"loss": 0.1123} | ({"val_loss": 0.6123} if site else {})'
+    client = FLARE_CLIENT.replace('{"val_loss": 0.3123 + site / 7}', metrics).replace("(site > 0) * ", "")
+    mishaps.write("client.py", client)
+    mishaps.start_nodes()
+    mishaps.enrol_sites(["a", "b", "c"])
+    mishaps.start_study(invite=3, quorum=3, max_samples=5000)
+    for number, site in enumerate("abc"):
+        mishaps.run(f"approve charter.json --kit {site}")
+        trainer = f"{frameworks_python} -m wardround.flare --samples 300 --site-name {number} client.py"
+        mishaps.start(site, command(f"site --kit {site} --state {site}.state -- {trainer}"))
+    mishaps.wait_for_version(1)
+    loss = (mishaps.status()["metrics"] or {}).get("loss")
+    promise(loss is None or loss > 0.6, f"a validation loss of 0.61 is shown as {loss}")
