@@ -15,12 +15,12 @@ class Pooled(dict):
     sites = 3
 
 
-def answer(folder, total=TOTAL, round=5, rank=0):
-    sent, array = {}, {"shape": [5], "limit": 1e9}
-    task = SimpleNamespace(study="a", version=4, step=4, round=round, add=sent.update)
+def answer(folder, total=TOTAL, round=5, rank=0, step=4):
+    sent, array = {}, {"shape": [5 if total is None else len(total)], "limit": 1e9}
+    task = SimpleNamespace(study="a", version=4, step=step, round=round, add=sent.update)
     task._adds_up_ranks, task._rank, task._is_cut_short = False, rank, False
     task.sums = {"control": array, "control_change": array}
-    task.pooled = None if total is None else Pooled(control=3 * total, control_change=np.zeros(5))
+    task.pooled = None if total is None else Pooled(control=3 * total, control_change=0 * total)
     task.correction = scaffold.correction(task, [1.0], samples=10, site=0, folder=folder)
     return task, sent
 
@@ -40,6 +40,13 @@ def test_the_folder_is_private_whichever_rank_makes_it_and_ranks_agree_if_one_la
     assert folder.stat().st_mode & 0o777 == 0o700
     np.save(folder / "rank-1/control-4.npy", [50.0, 10, 4, 0, 0])
     assert [answer(folder, rank=rank)[0].correction for rank in (0, 1)] == [-3, -3]
+
+
+def test_even_a_control_from_near_the_optimum_goes_if_its_site_stays_away(tmp_path):
+    np.save(tmp_path / "control-4.npy", [10.0, 10])
+    total = np.array([1e-3, 40, 4, 4, 4, 4])
+    changes = [answer(tmp_path, total, step=step)[1]["control_change"] for step in (4, 14, 34)]
+    assert [change[-1] < 0 for change in changes] == [False, False, True]
 
 
 def test_trials_leave_a_running_studys_control_alone_and_a_site_that_lacks_it_says_so(tmp_path):

@@ -5,7 +5,7 @@ that names that control, so a site whose update was lost knows that, and the two
 
 A site may lack the control that its note names, as it does after the study has gone back. It then makes
 all notes negative, and in the next round all sites begin their controls afresh. Only its owner can take a
-control out of the total, so they do the same once a site has left before the model converged.
+control out of the total, so they do the same once a site has stayed away for long.
 """
 
 from __future__ import annotations
@@ -39,6 +39,8 @@ _ROUNDS = 10**6
 _NEEDLESS_RESTARTS = 1e-3
 # A model is far off the optimum while the pooled gradient is above this share of a site's own.
 _FAR_OFF = 0.1
+# Any other control stays so many times as long. It must go too, since a flat direction has a small gradient.
+_PATIENCE_IF_NEAR = 4
 
 
 def terms(parameters: int, sites: int, limit: float = 1e9) -> dict[str, Any]:
@@ -124,7 +126,7 @@ def _total(pooled: wardround.Pooled, notes: int) -> Floats:
 
 
 def _has_a_stale_control(task: wardround.Task, total: Floats, slope: Floats, path: Path) -> bool:
-    """Whether a control from far off the optimum has stood for longer than drawing the sites would explain.
+    """Whether a control has stood for longer than drawing the sites would explain.
 
     `path` has each note, with the step and the size of the pooled gradient at which it was first seen.
     """
@@ -138,8 +140,8 @@ def _has_a_stale_control(task: wardround.Task, total: Floats, slope: Floats, pat
     absent = holders - _contributors.count(task.pooled) if task.pooled else 0
     if not 0 < absent < holders:
         return False
-    is_far_off = (notes != 0) & (seen[2] > _FAR_OFF * np.linalg.norm(slope))
-    versions = task.step - seen[1, is_far_off].min(initial=task.step)
+    patience = np.where(seen[2] > _FAR_OFF * np.linalg.norm(slope), 1, _PATIENCE_IF_NEAR)
+    versions = ((task.step - seen[1]) / patience)[notes != 0].max()
     return bool(holders * (absent / holders) ** versions < _NEEDLESS_RESTARTS)
 
 
