@@ -422,7 +422,6 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A study could start outside its signed time box](bug-start-outside-the-time-box.md)
 - [A study that continued another's named sums gave one site's part](bug-sums-of-two-studies.md)
 - [A study that the backup lacked opened a second sum with no waiver](bug-restarted-study-no-waiver.md)
-- [A study that used up the inodes stopped every replica](bug-inodes-used-up.md)
 - [A study that went on after its scoring round waited for the root](bug-scoring-round-binds-training.md)
 - [A sum of release 0.4.0 let two later sums differ by one site that began to move](bug-idle-count-across-the-upgrade.md)
 - [A sum that one site alone moved was opened, if it moved only integers](bug-lone-integer-mover.md)
@@ -529,6 +528,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [Two agents of one hospital worked for one study, which then saved nothing](bug-two-agents-in-one-study.md)
 - [Two alerts fired for healthy studies, and the dashboard called a stalled one healthy](bug-monitors-mislead.md)
 - [Two clean restarts left farewells that waited for each other](bug-farewells-wait-for-each-other.md)
+- [Two refused requests were told one audit line, which counted only one](bug-false-proof-counted-once.md)
 - [Two runs of a series gave one hospital's named sums](bug-series-sums-subtract.md)
 - [Two studies that started at once passed the rule on one model](bug-two-starts-at-once.md)
 - [Two tensors that move alike showed which rows a hospital had blurred](bug-twins-show-the-blur.md)
@@ -547,6 +547,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [Work that could not succeed neither stopped nor showed](bug-work-fails-unseen.md)
 - [`--uploads-made` charged one run's count to every run of a series](bug-series-charged-for-every-run.md)
 - [`audit export --site` left out the waiver that names the site](bug-export-omits-a-sites-waiver.md)
+- [`audit verify` rejected an honest log in which a scoring round's set was opened again](bug-scored-set-fails-the-audit.md)
 - [`audit verify` took the weight of an absent site on trust](bug-cap-weights-unproven.md)
 - [`dev` overwrote the last run's history and best model](bug-dev-loses-the-best.md)
 - [`doctor` passed a trainer that withdraws from every round](bug-doctor-misses-whole-numbers.md)
@@ -563,6 +564,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 
 [The README](../README.md#known-issues) sorts these by the harm that they do.
 
+- [A FLARE site without `val_loss` pools its `loss` with the others' `val_loss`](bug-flare-mixes-losses.md)
 - [A blurred loss can be further off than its stated error](bug-blurred-loss.md)
 - [A confined trainer keeps the network, its user's other rights and copies of the kit](bug-trainer-keeps-rights.md)
 - [A contested tensor names the honest site whose update differs](bug-contested-tensor.md)
@@ -599,9 +601,12 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A small study waits for the root where going on would expose a site](bug-retry-waits-for-root.md)
 - [A spoiler can go unnamed, or return](bug-spoiler-unnamed.md)
 - [A study stalls on a needed site whose few values cannot be blurred](bug-few-values-stall.md)
+- [A study that used up the inodes stopped every replica](bug-inodes-used-up.md)
 - [A sum that is only just balanced is still nearly its heaviest site's update](bug-heavy-site-shows.md)
+- [A third sum under a waiver can leave two other sites' updates](bug-waiver-uncovers-two-others.md)
 - [A version can be the update of one site whose step dwarfs all the others](bug-large-update-shows.md)
 - [A version whose mistakes are all at one or two sites cannot be the best](bug-best-is-hidden.md)
+- [A waiver in one census can show another site's sums beside a second census](bug-waiver-between-censuses.md)
 - [A withdrawal can tell a lying coordinator whether a patient is at a named site](bug-telling-withdrawal.md)
 - [After `--trust-disk`, a silent replica that comes back can vouch for an old disk](bug-forced-start-leaves-a-proof.md)
 - [Among more than twelve very unequal sites, the search can miss a safe retry](bug-retry-search-misses.md)
