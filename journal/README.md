@@ -441,7 +441,6 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [After going back, a forest's study could finish without all its trees](bug-forest-ends-short.md)
 - [After going back, a study with named sums asked for a waiver that could not help it](bug-waiver-omits-a-kept-site.md)
 - [After going back, the best version could be the untrained model](bug-best-is-the-untrained-model.md)
-- [After its state folders are moved, a hospital's idle agent took another agent's run](bug-series-agents-swap-runs.md)
 - [After most machines are put back whole, `mend-logs` could join two histories](bug-restored-machines-reuse-ids.md)
 - [After one missed round, the largest hospital was never counted again](bug-heavy-site-never-returns.md)
 - [After the upgrade, a rule deleted a version that had reached its target under 0.4.0](bug-upgrade-forgets-a-target.md)
@@ -571,6 +570,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A copy of a state folder and its kit gives the round's update](bug-state-folder-shows-update.md)
 - [A crafted model makes a patient's record readable from the sum](bug-crafted-models.md)
 - [A false median switches the signed clipping off](bug-false-median.md)
+- [A hospital's idle agent can take another agent's run](bug-series-agents-swap-runs.md)
 - [A hostile site can choose the side of the versions that count it](bug-side-spoiled.md)
 - [A hostile trainer could reach some of what its confinement is to hide](bug-trainer-escapes.md)
 - [A hung trainer holds a round for more than ten time boxes if no other site can take its place](bug-more-than-ten-boxes.md)

@@ -1,6 +1,6 @@
-# After its state folders are moved, a hospital's idle agent took another agent's run
+# A hospital's idle agent can take another agent's run
 
-**This bug is fixed.**
+**This bug is open** with a read-only kit, if the two agents never ran at one time. It is fixed otherwise.
 
 **Who found it.** An independent test of the operator's tools (SB2).
 
@@ -22,6 +22,6 @@ While a run that it has begun is under way, an agent also passes over one that n
 A read-only kit records nothing. There, an agent that has joined a run shows that by a lock, and the others note it in their own folders. A third independent test led to this (QI2, QI3, QI8). An agent had noted a run only when it tried to take it, so it missed some, and it had also noted agents that never joined, and then passed over their runs for good.
 With such a kit, an agent that never ran beside the other still takes its run while that one is down. It has then seen just what a hospital's only agent sees.
 
-**The tests** are in [`test_deployment.py`](../python/tests/test_deployment.py). The first fix has `test_so_it_does_if_it_comes_up_first_after_a_reboot`, and the later ones `test_the_second_of_two_agents_for_a_series_returns_to_its_own_run`. The three tests after that one retire an agent, use a kit without a list, and lose a folder.
+**The tests** are in [`test_deployment.py`](../python/tests/test_deployment.py). The first fix has `test_so_it_does_if_it_comes_up_first_after_a_reboot`, and the later ones `test_the_second_of_two_agents_for_a_series_returns_to_its_own_run`. The three tests after that one retire an agent, use a kit without a list, and lose a folder. `test_it_leaves_that_run_even_if_the_two_agents_never_ran_at_one_time` is expected to fail.
 
 **The cost.** A hospital that retires one of two agents must move its run's folder to the other. One that has lost a folder and chooses a new path for it must create one file, which the agent's log names. With the old path it goes on by itself, as before.

@@ -18,6 +18,7 @@ import wardround
 from agent import ROOT
 from alliance import SITES, SMALLEST_STUDY, command, free_port
 from cluster import TIMEOUT_S, wait_for
+from known_issue import known_issue, promise
 from middleboxes import tool
 from mishaps import TRAINER, Mishaps, within
 
@@ -226,6 +227,29 @@ def test_with_a_kit_that_lists_no_folders_an_agent_leaves_a_run_that_another_has
     mishaps.operate("study stop --study test-1")
     wait_for(lambda: mishaps.has_exited("a1") or "study=test-2" in mishaps.log("a1"), "the end of run 1")
     assert "study=test-2" not in mishaps.log("a1")
+
+
+@known_issue("series-agents-swap-runs")
+def test_it_leaves_that_run_even_if_the_two_agents_never_ran_at_one_time(mishaps):
+    sign_series(mishaps, 2, rounds=10_000)
+    (mishaps.folder / "a/state-folders.jsonl").symlink_to("nowhere/list")
+
+    def start_agent(site, run):
+        agent = f"site --kit {site} --state {site}{run} --study {'test' if run == 1 else 'test-2'}"
+        mishaps.start(f"{site}{run}", command(f"{agent} -- {sys.executable} train.py"), SITE=site)
+
+    for run in 1, 2:
+        start_run(mishaps, run)
+        mishaps.operate(f"study pause --study test-{run} --at-version 1")
+        for site in SITES:
+            mishaps.run(f"approve charter.json --kit {site}")
+            start_agent(site, run)
+        wait_for(lambda run=run: mishaps.operate(f"status --study test-{run}")["version"], "a version")
+        mishaps.end(f"a{run}")
+    mishaps.operate("study stop --study test-1")
+    start_agent("a", 1)
+    wait_for(lambda: mishaps.has_exited("a1") or "study=test-2" in mishaps.log("a1"), "the agent's choice")
+    promise("study=test-2" not in mishaps.log("a1"), "it has taken the run without its state")
 
 
 def test_a_runs_lost_folder_is_replaced_in_its_place_and_elsewhere_on_the_hospitals_word(mishaps):

@@ -17,7 +17,7 @@ class Pooled(dict):
 
 def answer(folder, total=TOTAL, round=5, rank=0, step=4):
     sent, array = {}, {"shape": [5 if total is None else len(total)], "limit": 1e9}
-    task = SimpleNamespace(study="a", version=4, step=step, round=round, add=sent.update)
+    task = SimpleNamespace(study="a", version=step, step=step, round=round, add=sent.update)
     task._adds_up_ranks, task._rank, task._is_cut_short = False, rank, False
     task.sums = {"control": array, "control_change": array}
     task.pooled = None if total is None else Pooled(control=3 * total, control_change=0 * total)
@@ -32,7 +32,8 @@ def next_total(folder):
 
 def test_the_round_in_which_all_begin_afresh_is_corrected_like_the_one_before(tmp_path):
     np.save(tmp_path / "control-4.npy", [10.0, 10, 4, 0, 0])
-    assert [answer(tmp_path, total)[0].correction for total in (TOTAL, -TOTAL)] == [1, 1]
+    turns = [(TOTAL, 4), (-TOTAL, 5), (-TOTAL, 6)]
+    assert [answer(tmp_path, total, step=step)[0].correction for total, step in turns] == [1, 1, 0]
 
 
 def test_the_folder_is_private_whichever_rank_makes_it_and_ranks_agree_if_one_lacks_its_control(tmp_path):

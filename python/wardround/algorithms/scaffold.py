@@ -104,11 +104,13 @@ def correction(
         return -slope
     last = folder / "correction.f64"
     if total[notes - 1]:
-        _write(result := np.asarray(total[: notes - 1] / total[notes - 1] - own[:-1] / own[-1]), last)
+        result = np.asarray(total[: notes - 1] / total[notes - 1] - own[:-1] / own[-1])
+        _write(np.append(result, task.version), last)
         return result
     # While all begin afresh, a round without corrections would throw a good model off.
-    kept = _load(last, len(slope)) if task.pooled else None
-    return kept.copy() if kept is not None and kept.shape == slope.shape else np.zeros_like(slope)
+    if (kept := _load(last, notes)) is not None and kept[notes - 1 :].tolist() == [task.version - 1]:
+        return kept[:-1].copy()
+    return np.zeros_like(slope)
 
 
 def _total(pooled: wardround.Pooled, notes: int) -> Floats:

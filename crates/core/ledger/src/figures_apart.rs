@@ -155,8 +155,12 @@ impl<'a> Comparison<'a> {
         let reblurred = shown.rekeyed(occasion, &self.keys).filter(|&site| sites.contains(site));
         let has_few_new_records = |(name, ours, theirs): &(String, Extent, Extent)| {
             // A site may be pooled in one round, and shown by itself in the other.
-            let own = self.metrics.by_site.values().filter_map(|it| it.records_of(name));
-            let own = [own.fold(0, u64::saturating_add), shown.all_own_records(name, occasion)];
+            let now = self.metrics.by_site.iter().filter_map(|(site, it)| Some((site, it.records_of(name)?)));
+            let (now, then) = (BTreeMap::from_iter(now), shown.all_own_records(name, occasion));
+            let own = [(&now, &then), (&then, &now)].map(|(one, other)| {
+                let only_once = one.iter().filter(|it| !other.contains_key(it.0));
+                only_once.map(|it| *it.1).fold(0, u64::saturating_add)
+            });
             let change = |[now, then]: [u64; 2]| {
                 Some(ours.records?.saturating_add(now).abs_diff(theirs.records?.saturating_add(then)))
             };

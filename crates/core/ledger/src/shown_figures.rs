@@ -76,9 +76,9 @@ impl ShownFigures {
         value_at(self.own.get(site)?.get(name)?, occasion)?
     }
 
-    /// The records behind this figure at all the sites that show their own.
-    pub fn all_own_records(&self, name: &str, occasion: Occasion) -> u64 {
-        self.own.keys().filter_map(|site| self.own_records(site, name, occasion)).fold(0, u64::saturating_add)
+    /// The records behind this figure at each site that shows its own.
+    pub fn all_own_records(&self, name: &str, occasion: Occasion) -> BTreeMap<&String, u64> {
+        self.own.keys().filter_map(|site| Some((site, self.own_records(site, name, occasion)?))).collect()
     }
 
     pub fn was_blurred(&self, occasion: Occasion) -> bool {

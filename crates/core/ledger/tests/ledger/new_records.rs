@@ -91,6 +91,17 @@ fn a_site_that_is_shown_only_once_does_not_cover_a_new_record() {
 }
 
 #[test]
+fn nor_do_the_new_records_of_a_site_that_is_shown_both_times() {
+    let own = |site, records| (name(site).to_string(), metrics(1, records).into());
+    let one = Metrics { by_site: [own(6, 100)].into(), ..metrics(7, 700) };
+    let two = Metrics { by_site: [own(6, 125), own(7, 100)].into(), ..metrics(6, 601) };
+    for both in [[one.clone(), two.clone()], [two, one]] {
+        let mut rig = for_many_rounds(Rig::sized(12, 4));
+        assert_eq!(both.map(|it| save(&mut rig, 0..8, 0, it).shown().count()), [2, 0]);
+    }
+}
+
+#[test]
 fn the_blur_of_an_earlier_count_is_not_taken_for_new_records() {
     assert_eq!(shown_after_a_blur_of(2, 0), 2);
 }
