@@ -8,6 +8,6 @@
 
 **The fix.** Only the first request gets that line. The others log their own refusals, as usual.
 
-**The test.** `each_request_that_waits_for_one_false_proof_is_counted_in_the_log` in [`floods/trailers.rs`](../crates/apps/wardround/tests/floods/trailers.rs).
+**The test.** `each_request_that_waits_for_one_false_proof_is_counted_in_the_log` in [`floods/trailers.rs`](../crates/apps/wardround/tests/floods/trailers.rs). Its eight requests race, so it failed in only one of two runs without the fix.
 
 **The cost.** None for an honest site.
