@@ -3,6 +3,7 @@
 **This bug is open.**
 
 **How it shows.** An independent review found it (R5). Two replicas run on intact disks, and elect no leader until [an operator vouches for the disk](../docs/runbook.md#when-restarted-replicas-wait-for-an-operator).
+It can also stop a new cluster whose founders all run, if one lost power before another had any log. The simulation's script `troubled-founding` met that in 4 of 500 seeds (78, 107, 110 and 353). Its operator now vouches for the disk, and that case has no expected failure of its own.
 A replica that [comes back on an empty disk](bug-empty-folder-beside-old-disk.md) counts as gone, so the same happens if all three lose power and one loses its disk.
 
 **The cause.** A replica that starts and cannot prove that its disk is current must hear both others before it votes, in case its disk is an old copy.

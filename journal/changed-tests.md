@@ -1644,3 +1644,36 @@ The same reader checked three earlier changes, all in 9b4ac5ce.
 | `digits.rs` (signs under a decay) | **Looser, as the product is.** Six passing cases became one expected failure, under [an open bug](bug-blur-leaves-traces.md). The decays of 0.1 and 10 and the sums of four signs are no longer played, and should return with a fix. The cases that must not count as few-valued are kept, with one more. |
 | dst `waivers.rs` | Stricter. The root signs unchecked for a repeated step only in a study that has gone back. |
 | `test_archive.py` | Stricter. The old case is unchanged, and the new one has `..` in the archive's path. |
+
+## For the last fixes after release 0.4.0
+
+A second reader, who wrote none of them, read the changes to existing tests, checkers and expected failures in `e87f86a5..870f4aea`, without running them. No existing seed or scenario changed, since the simulators' new draws begin at seeds of their own. The changes that are not listed here are mechanical, renamed, or stricter.
+
+| Test or checker | As strict as before? |
+|---|---|
+| `audit verify` and `weights.rs` in testing/checker (`cap_restored`) | **Were looser than the new rule needs,** since they let any study return to no cap. That was mended, which the reader checked too. They remain **looser, rightly,** in that a cap may return to that of the first model or of a copied version. No doctored log shows that either refuses a return. |
+| dst `founding.rs` (new, and then changed) | **Looser.** Seeds 78, 107, 110 and 353 stalled although all founders ran, and the script now has an operator vouch for a disk after 30 s. None of them is among the twenty that CI plays. The cause is the open bug `power-loss-with-one-gone`, but neither its entry nor an expected failure has this case, and the test does not limit how many seeds need the operator. |
+| `a_spoiler_that_pleads_a_reboot_or_keeps_silent_is_suspended` | **Looser, as the product is.** The limit for a cheat that pleads a reboot rose from one lost round to two, which is what N20 promises. The old limit contradicted the test of an honest reboot, which looks the same. The silent case is unchanged. |
+| Three tests of debts in `wraps.rs` | Yes, with a changed workload. Each has a first wrap that uses up the pardon, and then its old case. The limit of 4 s stays. |
+| `audit verify` (inquests) | **Looser, as the product is.** From format 9 on, it accepts one pardon for each site, and in a study without noise it accepts a suspect's invitation after a pause. New tests pin both limits, but none shows that a study with noise is refused after the pause. |
+| `a_silent_cheat_that_the_quorum_needs…` | The steps are the same, but it runs with the wall clock stopped, so it no longer showed what its name said. It has been renamed. A new test allows such a cheat four rounds in 16 minutes, as the fix does. |
+| The expected failure for a sixth failing node | **Replaced, with a changed workload.** The site now reports that it uploads, where the rig had it report training, against the test's own comment. That is right. The old input would still fail, and the new test pins that for a site that still trains. |
+| `audit verify` (a scoring round's set) | **Looser, rightly.** A seal may also pass by the sets of scoring rounds. In format 9, such a sum may be opened only if no site has moved. |
+| ledger `histories/ranking.rs` | It follows the new rule, under which the patience runs out later. It is again by the rule's author and close to the product's code, so it cannot find an error in the rule. Its figures have no numbers of records, so it never checks that part. It is stricter by one check that does not depend on the rule. |
+| ledger `histories/promises.rs` and `keeping.rs` | Yes. They demand that more versions are kept, and still refuse one that is kept without a reason. The sites to keep are now those of the base version. |
+| ledger `histories/mod.rs` (the attacker) | **Looser, rightly.** It divides each sum by its learning rate, which does not change what the sum shows. By its author's count, ten of twelve reports vanish. One of the other two is now an expected failure. The seeds and their number are the same. |
+| `a_round_that_lacks_a_site…` | **Looser, as the rule is.** Progress among the same four sites now counts from their second figure, where the test demanded that three be passed over. Their first figure still cannot win. |
+| The other tests in ledger `choosing.rs` | **Changed workload.** Their figures now have numbers of records. The former expected failure for the easiest site passes only with them, and nothing shows the case without them. The late joiner's losses rose from 0.7 and 0.8 to 1.0 and 1.1, since no newcomer with so many records could explain the old ones. |
+| `patience_runs_out_neither_early_nor_late` | **Narrower, as the rule is.** Both rounds now have the same sites. The assertions are the same. |
+| `other_training.rs` | `a_site_that_is_always_cut_short_does_not_hold_up…` and half of `a_sum_that_format_8_lost…` were **deleted, rightly.** They demanded the leak that two expected failures forbade, which now pass. A small study now waits for the root there, and a test says so. |
+| `the_cap_neither_rises_nor_falls…`; `test_the_weight_of_sites_that_did_not_move_hides_nobody` | Yes, with changed workloads. The first counts the heavy site in version 1, and the second has a least cap of 27 in place of 4. Their old inputs were cases of fixed bugs, and other tests now have them. |
+| `check_episode.py` | Stricter for `cap_restored`, which closes the gap of the table above, and for voided receipts. **Looser, rightly,** in that a scoring round binds no later set, a lawful return of the cap may cost a round, and a second figure of one model must be hidden if one or two sites differ. |
+| `check_limits.py` | **Looser, rightly.** It accepts an opened sum of zeros, but only if the trainers' own record says that nobody moved. |
+| The eras of dst, testing/checker and `check_episode.py` | Stricter. A step of zeros on one of two passes no longer hides an isolated site. They take the log's word on which steps were zero. |
+| dst `waivers.rs` | Stricter, since it counts only the undone step, which closes the gap of the table above. **Looser, as the product is,** in that the root also signs for a changed bound if that step clipped a site. Seed 2000102065 passes because of this, and still needs the root. |
+| sim `any_scenario` | **Narrower from seed 300,000 on.** It draws no clock that ends all memberships in every attempt, and no delay that begins after some uploads. The second also leaves out delays that could be played, so sweeps should go on using earlier seeds too. |
+| The encoding's `endless.rs`, `misfits.rs` and `retries.rs` | Yes, with a changed workload. They have release 0.3.0's longer tensors again, with the same limits and seeds. `accuracy.rs` allows one wait in place of three. |
+| `test_unmounted_volumes.py` | Yes. A founding with three read-only kits now gets the operator's word, as the fix demands. No assertion is weaker. |
+| The other expected failures that lost their mark or moved to a harder case | Yes. Their old cases are in passing tests. The one for a state that is lost twice now also moves the wall clock, within the same 400 s. |
+
+One new test asserts nothing. It is `how_often_the_search_misses_a_set…`, which is an ignored measurement and says so. Three new tests check only that a command was refused, and not why. They are `test_a_tensor_with_a_name_like_those_of_the_sums_is_not_dropped`, `test_only_an_adapter_that_peft_would_load…` and `test_a_running_mean_whose_name_says_nothing…`. The first has no accepted case beside it, so any failure of signing passes it.

@@ -27,6 +27,7 @@ Each test used the unchanged programs as real processes, repeated every find, an
 | QI | The fixes of the nodes and of series | `0355a3c8` | 8 |
 | QJ | The fixes of the gate and the figures | `0355a3c8` | 7 |
 | QK | The fixes of the best version and the Python package | `0355a3c8` | 11 |
+| QL | The fixes of QJ and QK | `3c0417d4` | 7 |
 
 A few bugs were found twice. About half of the finds from Q on were caused by a fix, or were a gap in one. Most of those came from two fixes that were each tested alone, such as the check for a stale weight beside the site that only scores.
 
