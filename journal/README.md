@@ -193,6 +193,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Independent tests of the fixes after release 0.4.0](testing-the-fixes.md)
 - [The locked dependencies and published advisories](advisories.md)
 - [Sweeps, searches and the runbook, after the fixes to release 0.4.0](sweeps-after-the-fixes.md)
+- [A second sweep, and stricter checks](second-sweep-after-the-fixes.md)
 
 ## Bugs of release 0.2.0 that are fixed
 

@@ -2,7 +2,7 @@
 
 **This bug is open for outliers.** Its other three cases are fixed. No step is wrong, and models of up to 100,000 values do not have it.
 
-**How it shows.** [Porting the old encoding's tests](changed-tests.md#a-second-review) found four studies that lost more rounds than those tests allowed. The first and the last now have shorter tensors.
+**How it shows.** [Porting the old encoding's tests](changed-tests.md#a-second-review) found four studies that lost more rounds than those tests allowed.
 
 | Study | Repeats that the old test allowed | When found | Now |
 |---|---|---|---|

@@ -371,12 +371,16 @@ mod tests {
 
     #[test]
     fn the_record_stays_small_while_the_same_sites_take_every_step() {
-        let mut sums = OpenedSums::new();
+        let (mut sums, mut early_size) = (OpenedSums::new(), 0);
         for step in 0..50_000 {
+            if step == 20_000 {
+                early_size = codec::encode(&sums).len();
+            }
             sums.newest_era().opened.push((0..10).filter(|&site| (step, site) != (700, 3)).collect());
             sums.note_saved(Forecast::default(), Format::NEWEST);
         }
-        assert!(codec::encode(&sums).len() < 100);
+        assert_eq!(codec::encode(&sums).len(), early_size);
+        assert!(early_size < 105, "{early_size} bytes");
         assert_eq!(
             [699, 700, 701].map(|index| sums.era_of(index).opened[0].contains(3)),
             [true, false, true]
