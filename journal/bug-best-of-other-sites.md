@@ -45,6 +45,13 @@ A loss that rises as sites leave is no longer always believed. It is put down to
 
 An independent test of this form found that it took a lasting setback for a spike (QK1), threw away a gain that a joining site could not explain (QK2), and applied a mean's limit to an AUROC and a percentage (QK3).
 So only one figure before a leaving can now count as a spike, and such a gain wins. An area's limit goes by pairs of records, which is not strict if the sites' shares of cases differ.
+
+The next test (QL1) made a worse model win in that way. An intensive care unit that joined lifted the AUROC from 0.73 to 0.86, and a loss fell when a hard site left as two others came.
+A gain now wins only if it is proven. The figure must be a mean, its sites must include all of the best version's, and its errors must add up to less than the best version's did.
+Only a digest of those sites is kept, so the rule tries up to 1,024 subsets of the new ones. If none fits, the figure is a baseline, as it was before.
+
+When that unit left instead (QL4), the fall of the AUROC was put down to the model, and the patience ended a study that improved in every round. A measured figure that beats all earlier ones of its own sites now uses up no patience, so a spoiled model also trains on for as long as it recovers.
+The best version is still the wrong one in that case. Putting every fall of an area down to the leaver would let a spoiled model win, and was not built. The table below was measured before these two changes.
 Any link is a guess, so its harm is limited too. The version that 0.4.0 would have chosen is never deleted, and a figure that beats all earlier ones uses up no patience.
 
 [`bench/best_version.py`](../bench/best_version.py) draws 400 studies of 40 rounds with a patience of 5 for each row. The numbers mean the same as above.

@@ -236,6 +236,15 @@ fn a_doubtful_link_neither_ends_the_study_nor_deletes_the_version_with_the_best_
 }
 
 #[test]
+fn a_study_goes_on_while_it_improves_at_the_sites_that_are_left() {
+    let rounds = [(5, 2.0), (5, 1.6), (4, 4.0), (4, 3.8), (4, 3.6), (4, 3.4)];
+    let mut rig = after_figures(Some(2), &rounds);
+    assert!(!study(&rig).has_patience_run_out());
+    report(&mut rig, &[(4, 3.5), (4, 3.6)]);
+    assert!(study(&rig).has_patience_run_out());
+}
+
+#[test]
 fn a_lasting_setback_is_not_taken_for_a_spike() {
     let leaver = [(5, 0.6), (5, 0.52), (5, 0.7), (5, 0.7), (4, 0.537), (4, 0.527)];
     assert_eq!(best(&after_figures(None, &leaver)), 1);
@@ -246,6 +255,35 @@ fn a_lasting_setback_is_not_taken_for_a_spike() {
 #[test]
 fn a_gain_that_no_newcomer_could_explain_wins_at_once() {
     assert_eq!(best(&after_figures(None, &[(4, 0.69), (4, 0.75), (5, 0.3), (5, 0.31)])), 2);
+}
+
+#[test]
+fn a_gain_proves_nothing_if_a_site_has_left_as_others_joined() {
+    let mut rig = after_figures(None, &[(4, 0.549), (4, 0.577), (4, 0.604)]);
+    [0.2, 0.21].into_iter().for_each(|figure| report_from(&mut rig, 1..6, figure));
+    assert_eq!(best(&rig), 0);
+}
+
+#[test]
+fn a_gain_over_a_setback_is_no_gain_over_the_best_version() {
+    assert_eq!(best(&after_figures(None, &[(4, 0.5), (4, 0.9), (5, 0.45), (5, 0.46)])), 0);
+}
+
+#[test]
+fn a_newcomer_can_explain_any_gain_in_the_auroc() {
+    let rule =
+        BestRule { metric: "auroc".into(), site: None, mode: Mode::Max, patience: None, min_delta: 0.0 };
+    let mut rig = Rig::signed(INVITED, QUORUM, |it| it.best = Some(rule));
+    amend(&mut rig, |settings| settings.rounds = 9);
+    for (sites, auroc) in [(4, 763_000), (4, 746_000), (4, 727_000), (5, 855_000), (5, 850_000)] {
+        let mut metrics =
+            Metrics { records: 2000 * sites as u64, auroc_millionths: Some(auroc), ..loss(0.5) };
+        metrics.provenance.as_mut().unwrap().sites.insert("auroc".into(), 4);
+        rig.seal_with(0..sites);
+        open_sum(&mut rig);
+        rig.order(Decision::Save(edited(rig.numbered_version(), |it| it.metrics = Some(metrics))));
+    }
+    assert_eq!(best(&rig), 0);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name};
-use wardround_model::Metrics;
+use wardround_model::{MetricKind, Metrics};
 
 use super::{BestRule, Charter, Mode, Ranked};
 
@@ -105,16 +105,19 @@ impl Panel {
             is_measured: false,
             was_the_best: true,
         };
-        self.place(&mut new, rule);
+        let is_a_mean =
+            rule.metric == "loss" || charter.metrics.named.get(&rule.metric) == Some(&MetricKind::Mean);
+        self.place(&mut new, rule, |other| is_a_mean && other.are_among(&pooled(sites, charter, rule)));
         let uses_patience = new.is_measured
             || self
                 .ancestors()
                 .take_while(|it| !it.is_measured)
                 .nth(Self::MOST_WITHOUT_PATIENCE - 1)
                 .is_some();
-        // The link between two sets of sites may be wrong, so it never ends a study at its best figure so far.
-        let uses_patience =
-            uses_patience && self.ancestors().any(|it| rule.gain(value, it.value) <= rule.min_delta);
+        // The link between two sets of sites may be wrong, so it never ends a study at its own sites' best figure so far.
+        let is_a_rival = |it: &&Figure| !new.is_measured || it.sites == new.sites;
+        let uses_patience = uses_patience
+            && self.ancestors().filter(is_a_rival).any(|it| rule.gain(value, it.value) <= rule.min_delta);
         let ranked = new.score.map(|score| Ranked { figure: value, score, uses_patience });
         self.figures.push(new);
         ranked
@@ -144,7 +147,8 @@ impl Panel {
     }
 
     /// Gives a figure its scale and score, unless it is the first.
-    fn place(&self, new: &mut Figure, rule: &BestRule) {
+    /// `covers` says whether it is a mean over all of some other figure's sites.
+    fn place(&self, new: &mut Figure, rule: &BestRule, covers: impl Fn(Sites) -> bool) {
         let Some((age, best)) = self.ancestors().enumerate().find(|(_, it)| it.was_the_best) else { return };
         let (value, sites) = (new.value, new.sites);
         let same = self.ancestors().take(age + 1).find(|it| it.sites == sites);
@@ -157,7 +161,13 @@ impl Panel {
             let worse = |one: Scale, other: &Scale| {
                 if rule.gain(one.score_of(value), other.score_of(value)) < 0.0 { one } else { *other }
             };
-            let baseline = floors.iter().fold(self.baseline(new, age, rule), worse);
+            let mut baseline = self.baseline(new, age, rule);
+            let is_proven_better =
+                sites.count > best.sites.count && !new.may_equal(best, rule) && covers(best.sites);
+            if !is_proven_better {
+                baseline = worse(baseline, &Scale { figure: value, score: best.own_score() });
+            }
+            let baseline = floors.iter().fold(baseline, worse);
             let has_returned = !floors.is_empty() && sites.count > best.sites.count;
             let recent = || self.ancestors().take(Self::MOST_BASELINES);
             let is_a_sample =
@@ -239,12 +249,33 @@ impl Figure {
     }
 }
 
+/// A site whose own figures are shown is in no pooled one, and no other site is in its own.
+fn pooled<'a>(counted: &'a [Name], charter: &Charter, rule: &BestRule) -> BTreeSet<&'a Name> {
+    counted.iter().filter(|site| rule.site.is_none() && !charter.shown_sites.contains(*site)).collect()
+}
+
 impl Sites {
-    /// A site whose own figures are shown is in no pooled one, and no other site is in its own.
+    const MOST_SUBSETS: usize = 1024;
+
     fn of(counted: &[Name], charter: &Charter, rule: &BestRule) -> Self {
-        let is_pooled = |site: &&Name| rule.site.is_none() && !charter.shown_sites.contains(*site);
-        let pooled = BTreeSet::from_iter(counted.iter().filter(is_pooled));
-        Self { count: pooled.len() as u32, digest: Digest::of_value("wardround sites of a figure", &pooled) }
+        Self::named(&pooled(counted, charter, rule))
+    }
+
+    fn named(names: &BTreeSet<&Name>) -> Self {
+        Self { count: names.len() as u32, digest: Digest::of_value("wardround sites of a figure", names) }
+    }
+
+    /// Only a digest is kept, so this tries the subsets of `others`. It says no if the first [`Self::MOST_SUBSETS`] all fail.
+    fn are_among(self, others: &BTreeSet<&Name>) -> bool {
+        let (names, count) = (Vec::from_iter(others.iter().copied()), self.count as usize);
+        let Some(spare) = names.len().checked_sub(count) else { return false };
+        let subsets = std::iter::successors(Some(Vec::from_iter(0..count)), |places| {
+            let moved = (0..count).rfind(|&at| places[at] < at + spare)?;
+            Some(places[..moved].iter().copied().chain(places[moved] + 1..).take(count).collect())
+        });
+        subsets
+            .take(Self::MOST_SUBSETS)
+            .any(|places| Self::named(&places.iter().map(|&at| names[at]).collect()) == self)
     }
 }
 

@@ -116,6 +116,11 @@ fn the_log_verifies_where_a_scoring_rounds_set_is_opened_again_after_a_training_
     }
 }
 
+#[test]
+fn the_absence_of_a_shown_site_leaves_the_sites_of_a_pooled_figure_the_same() {
+    assert_eq!(History::operated(1271, Rules::Newest), BTreeMap::new());
+}
+
 /// The other promises may have been broken before the upgrade.
 #[test]
 fn a_study_goes_on_and_its_log_verifies_whenever_it_is_upgraded() {

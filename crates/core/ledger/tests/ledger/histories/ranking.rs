@@ -67,7 +67,12 @@ impl Ranking {
         let is_sampled =
             self.line.last_chunk::<12>().is_some_and(|last| last.iter().all(|it| !it.is_measured));
         let Some(new) = self.add(version, metrics, sites, study).filter(|it| it.is_ranked) else { return };
-        let is_a_record = self.line.iter().rev().skip(1).all(|it| new.value < it.value);
+        let is_a_record = self
+            .line
+            .iter()
+            .rev()
+            .skip(1)
+            .all(|it| new.value < it.value || (new.is_measured && it.sites != new.sites));
         self.misses += u32::from((new.is_measured || is_sampled) && !is_a_record);
         if self.to_beat.is_none_or(|to_beat| new.score() < to_beat) {
             (self.to_beat, self.misses) = (Some(new.score()), 0);
@@ -113,7 +118,8 @@ impl Ranking {
         self.given_up.clear();
         let (rule, loss) = study.charter.body.best.as_ref().zip(metrics.as_ref()?.loss)?;
         let value = if rule.mode == Mode::Min { loss } else { -loss };
-        let sites = BTreeSet::from_iter(sites.iter().cloned());
+        let pooled = sites.iter().filter(|site| !study.charter.body.shown_sites.contains(*site));
+        let sites = BTreeSet::from_iter(pooled.cloned());
         let mut new = Figure {
             version,
             sites,
