@@ -8,7 +8,8 @@ While fixing that, we found that the loop's process never learned that a child h
 **The cause.** Each child judged the time for itself, and kept the answer in its own memory.
 
 **The fix.** Children that form a group of PyTorch agree through its store. A child that is stopped, or reads `time_left`, leaves a mark in a file that it shares with the loop.
+A later test (QL3) handed the task to lasting workers for each epoch. Each copy counted its questions from zero, got the first epoch's answers, and was never told to stop. The store now does the counting.
 
-**The tests** are `test_ranks_that_are_started_inside_a_round_stop_at_the_same_batch` and `test_a_worker_that_the_clock_stops_is_noted_when_the_loop_submits`.
+**The tests** are `test_lasting_ranks_that_get_a_copy_of_the_task_for_each_epoch_are_told_to_stop`, `test_ranks_that_are_started_inside_a_round_stop_at_the_same_batch` and `test_a_worker_that_the_clock_stops_is_noted_when_the_loop_submits`.
 
-**The cost.** Each such question takes one call to the store. A child that only prints `time_left` counts as having planned by it.
+**The cost.** Each such question takes two calls to the store. A child that only prints `time_left` counts as having planned by it.

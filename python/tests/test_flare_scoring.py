@@ -6,7 +6,6 @@ import pytest
 
 from alliance import command
 from cluster import TIMEOUT_S
-from known_issue import known_issue, promise
 from test_other_clients import flare_site
 
 FLARE_CLIENT = """
@@ -45,13 +44,15 @@ def test_a_flare_site_with_one_sample_is_told_why_and_still_takes_part(
     body = "flare.init(); flare.send(flare.FLModel(params=flare.receive().params, metrics={'loss': 0.5}))"
     with flare_site(body, frameworks_python, tmp_path) as agent:
         agent.give(model)
-        assert [agent.receive()["kind"] for _ in range(2)] == ["evaluation", "update"]
+        assert [agent.receive()["kind"] for _ in range(3)] == ["evaluation", "metric", "update"]
     assert "--records" in capfd.readouterr().err
 
 
-@known_issue("flare-mixes-losses")
-def test_one_flare_sites_training_loss_is_not_pooled_with_the_others_validation(mishaps, frameworks_python):
-    metrics = '{"loss": 0.1123} | ({"val_loss": 0.6123} if site else {})'
+@pytest.mark.parametrize(("validating", "shown"), [(0, 0.1123), (2, None), (3, 0.6123)])
+def test_one_flare_sites_training_loss_is_not_pooled_with_the_others_validation(
+    mishaps, frameworks_python, validating, shown
+):
+    metrics = f"dict(loss=0.1123) | (dict(val_loss=0.6123) if site < {validating} else dict())"
     client = FLARE_CLIENT.replace('{"val_loss": 0.3123 + site / 7}', metrics).replace("(site > 0) * ", "")
     mishaps.write("client.py", client)
     mishaps.start_nodes()
@@ -63,4 +64,4 @@ def test_one_flare_sites_training_loss_is_not_pooled_with_the_others_validation(
         mishaps.start(site, command(f"site --kit {site} --state {site}.state -- {trainer}"))
     mishaps.wait_for_version(1)
     loss = (mishaps.status()["metrics"] or {}).get("loss")
-    promise(loss is None or loss > 0.6, f"a validation loss of 0.61 is shown as {loss}")
+    assert loss == (shown and pytest.approx(shown, abs=0.01))

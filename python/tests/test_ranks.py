@@ -363,6 +363,28 @@ def test_ranks_that_are_started_inside_a_round_stop_at_the_same_batch(model, tmp
         assert agent.receive()["kind"] == "update"
 
 
+def test_lasting_ranks_that_get_a_copy_of_the_task_for_each_epoch_are_told_to_stop(model, tmp_path):
+    script = f"""
+        import multiprocessing, time, torch.distributed as group
+
+        def join(rank):
+            group.init_process_group("gloo", "file://{tmp_path}/store", rank=rank, world_size=2)
+
+        def epoch(task):
+            answer = task.should_stop
+            time.monotonic = lambda: 1e12
+            return answer
+
+        pools = [multiprocessing.get_context("fork").Pool(1, join, [rank]) for rank in (0, 1)]
+        for task in wardround.connect(samples=1):
+            assert [pool.apply(epoch, [task]) for pool in pools * 2] == [False, False, True, True]
+            task.submit(task.weights)
+    """
+    with Agent.running(script) as agent:
+        agent.give(model, time_left=1000)
+        assert agent.receive()["kind"] == "update"
+
+
 def test_of_the_ranks_that_are_started_inside_a_round_only_the_first_may_add(model, tmp_path):
     script = f"""
         import multiprocessing, torch.distributed as group

@@ -55,7 +55,9 @@ def agree_in_group(key: str, proposed: bool) -> bool:
         # The store ends with rank 0, and then nobody is left to agree with.
         with contextlib.suppress(RuntimeError):
             store = distributed.distributed_c10d._get_default_store()
-            return bool(store.compare_set(f"wardround/{key}", "", str(proposed)) == b"True")
+            # The store counts the questions, since a pool's worker gets a new copy of the task for each job.
+            number = store.add(f"wardround/{key}/rank-{distributed.get_rank()}", 1)
+            return bool(store.compare_set(f"wardround/{key}/{number}", "", str(proposed)) == b"True")
     return proposed
 
 

@@ -199,6 +199,8 @@ class _ClientAPI(InProcessClientAPI):  # type: ignore[misc]
             records = self._evaluated_records()
             if loss is not None:
                 task.evaluate(loss=loss, records=records)
+                if "loss" in metrics:
+                    task._mark_loss(is_from_training=metrics.keys() & _LOSSES == {"loss"})
             task._pass_on(metrics, records)
         # As in FLARE, a script may leave out the tensors that it does not train.
         task.submit(weights, partial=True)

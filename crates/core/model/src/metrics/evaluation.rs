@@ -70,12 +70,19 @@ impl Evaluation {
     }
 
     /// Sets one of the metrics that `terms` name, unless the site has no records for it.
+    /// Under the name `loss`, it only notes from which step the loss came.
     pub fn report(
         &mut self,
         terms: &MetricTerms,
         name: String,
         measurement: Measurement,
     ) -> Result<(), EvaluationError> {
+        if name == "loss" && measurement.is_from_training.is_some() {
+            if let Some(loss) = &mut self.loss {
+                loss.is_from_training = measurement.is_from_training;
+            }
+            return Ok(());
+        }
         let Some(kind) = terms.named.get(&name) else {
             return Err(EvaluationError::Undeclared(name));
         };
