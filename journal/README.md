@@ -365,6 +365,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 
 - [A FLARE site that only scores never had a figure](bug-flare-scoring-site.md)
 - [A Flower client with batch normalization withdrew from every round](bug-numbered-counter.md)
+- [A FLARE site without `val_loss` pooled its `loss` with the others' `val_loss`](bug-flare-mixes-losses.md)
 - [A Flower site pooled its training accuracy with the others' validation accuracy](bug-flower-training-metric.md)
 - [A `[sums]` table let two studies start from one model](bug-sums-hide-the-same-model.md)
 - [A backup could be replaced by a worse one](bug-backup-gets-worse.md)
@@ -564,7 +565,6 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 
 [The README](../README.md#known-issues) sorts these by the harm that they do.
 
-- [A FLARE site without `val_loss` pools its `loss` with the others' `val_loss`](bug-flare-mixes-losses.md)
 - [A blurred loss can be further off than its stated error](bug-blurred-loss.md)
 - [A confined trainer keeps the network, its user's other rights and copies of the kit](bug-trainer-keeps-rights.md)
 - [A contested tensor names the honest site whose update differs](bug-contested-tensor.md)

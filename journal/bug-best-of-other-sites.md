@@ -51,7 +51,7 @@ A gain now wins only if it is proven. The figure must be a mean, its sites must 
 Only a digest of those sites is kept, so the rule tries up to 1,024 subsets of the new ones. If none fits, the figure is a baseline, as it was before.
 
 When that unit left instead (QL4), the fall of the AUROC was put down to the model, and the patience ended a study that improved in every round. A measured figure that beats all earlier ones of its own sites now uses up no patience, so a spoiled model also trains on for as long as it recovers.
-The best version is still the wrong one in that case. Putting every fall of an area down to the leaver would let a spoiled model win, and was not built. The table below was measured before these two changes.
+The best version stays the wrong one until the figure passes the old one. Putting every fall of an area down to the leaver would let a spoiled model win, and was not built. The table below was measured before these two changes.
 Any link is a guess, so its harm is limited too. The version that 0.4.0 would have chosen is never deleted, and a figure that beats all earlier ones uses up no patience.
 
 [`bench/best_version.py`](../bench/best_version.py) draws 400 studies of 40 rounds with a patience of 5 for each row. The numbers mean the same as above.
