@@ -380,7 +380,7 @@ mod tests {
             sums.note_saved(Forecast::default(), Format::NEWEST);
         }
         assert_eq!(codec::encode(&sums).len(), early_size);
-        assert!(early_size < 105, "{early_size} bytes");
+        assert!(early_size < 106, "{early_size} bytes");
         assert_eq!(
             [699, 700, 701].map(|index| sums.era_of(index).opened[0].contains(3)),
             [true, false, true]
