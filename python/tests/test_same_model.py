@@ -240,6 +240,10 @@ def test_named_sums_do_not_make_the_same_values_another_model(scripted, pilot_ha
         sign_second(scripted, trained_on, **terms)
         assert REFUSAL in scripted.attempt(START).stderr
     sign_second(scripted, last, **sums)
+    if pilot_has_sums:
+        # A site that enrolled later would be all that the two studies' totals differ in.
+        assert "the same named sums" in scripted.attempt(START).stderr
+        sign_second(scripted, last, sites=scripted.sites, **sums)
     scripted.attempt(START, check=True)
 
 
