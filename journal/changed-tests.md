@@ -1677,3 +1677,14 @@ A second reader, who wrote none of them, read the changes to existing tests, che
 | The other expected failures that lost their mark or moved to a harder case | Yes. Their old cases are in passing tests. The one for a state that is lost twice now also moves the wall clock, within the same 400 s. |
 
 One new test asserts nothing. It is `how_often_the_search_misses_a_set…`, which is an ignored measurement and says so. Three new tests check only that a command was refused, and not why. They are `test_a_tensor_with_a_name_like_those_of_the_sums_is_not_dropped`, `test_only_an_adapter_that_peft_would_load…` and `test_a_running_mean_whose_name_says_nothing…`. The first has no accepted case beside it, so any failure of signing passes it.
+
+A second reader also read `870f4aea..d39c4bd6`.
+
+| Test or checker | As strict as before? |
+|---|---|
+| `the_record_stays_small_while_the_same_sites_take_every_step` | **Looser by six bytes, and stricter about growth.** After the test failed, its limit rose from 100 to 105 and then to 106, so the limit was fitted to the result. The rise is justified. This is no fault test, and fixes added four fields (`origins`, `model_taken_by`, `fell_for` and `has_tried_return`) whose size does not grow here. The workload is the same, and the size after 50,000 steps must now equal that after 20,000. |
+| ledger `histories/ranking.rs` (the patience) | **Looser, as the rule is.** A measured figure that beats all earlier ones of its own sites no longer counts as a miss, so a study may run longer. That is justified, since the old rule ended a study that improved in every round, and a new test shows that the patience still runs out. The checker copies the product's condition, so it cannot find an error in the rule. |
+| ledger `histories/ranking.rs` (shown sites) | Yes. It was changed after seed 1271 failed, and the checker was wrong. It counted a shown site among those of a pooled figure, which the product already left out. The seeds and their number are the same, and that seed now has a test that demands every promise. |
+| `test_a_flare_site_with_one_sample_is_told_why_and_still_takes_part` | Yes. It still demands the exact order of the messages, and the warning. It now also expects the `metric` message with which the fix marks the loss. |
+| `test_one_flare_sites_training_loss_is_not_pooled_with_the_others_validation` | Stricter, and rightly no longer an expected failure. Two of three sites still validate in the mixed case, though the one that does not is now the last instead of the first. The loss must now be withheld, where one above 0.6 also passed. Two new cases demand the right loss if no site or every site validates. |
+| `test_named_sums_do_not_make_the_same_values_another_model` | **Changed workload.** A start that it used to accept must now be refused until the study names its sites. That is justified, since a site that enrolled later would be all that the two totals differ in. |
