@@ -95,8 +95,11 @@ rust-docs: built
 rust-s3: built tools
 	PATH="$(CURDIR)/.venv-moto/bin:$$PATH" $(CARGO_TEST) --test alliance -- --ignored s3_store
 
+# By default, runs of pytest share numbered folders, and one that ends can delete that of another.
 pytest/%: built tools
-	WARDROUND=$(CARGO_TARGET_DIR)/debug/wardround .venv/bin/pytest python/tests/test_$*.py
+	folder="$$(mktemp -d -t pytest-XXXXXX)" && \
+	WARDROUND=$(CARGO_TARGET_DIR)/debug/wardround .venv/bin/pytest --basetemp="$$folder" python/tests/test_$*.py && \
+	{ rm -rf "$$folder" || true; }
 
 # The command, the Python package and the service files in one file, for machines with this one's processor.
 # Zig links it against glibc 2.28, which RHEL 8 has, whatever this machine has. maturin checks the result.
