@@ -63,6 +63,27 @@ def test_a_study_whose_name_ends_in_a_number_is_no_run_of_a_series(alliance):
         assert "has not approved a study called sepsis" in complaint(alliance, line)
 
 
+@pytest.mark.parametrize("other", ["sepsis", "hiv"])
+def test_a_service_that_waited_for_a_withdrawn_study_takes_no_other_by_itself(alliance, other):
+    def is_waiting(line: str, name: str) -> bool:
+        agent = alliance.start(name, command(line), SITE="a")
+        wait_for(lambda: agent.poll() is not None or "waiting for an inv" in alliance.log(name), "the agent")
+        agent.kill()
+        return agent.wait() != 1
+
+    alliance.start_nodes()
+    alliance.operate("cluster wait")
+    alliance.enrol()
+    approve(alliance, "hiv")
+    assert is_waiting(service := AGENT.replace("--study {} ", ""), "first")
+    alliance.run("approve --withdraw hiv --kit a")
+    sign(alliance, "second", name=other, rounds=7)
+    alliance.run("approve second.json --kit a")
+    assert is_waiting(service, "again") == (other == "hiv")
+    assert ("--study sepsis" in alliance.log("again")) == (other == "sepsis")
+    assert is_waiting(AGENT.format(other), "told") and is_waiting(service, "last")
+
+
 def test_an_old_approval_of_such_a_study_gives_it_no_update_from_another_studys_agent(mishaps):
     mishaps.start_nodes()
     mishaps.enrol_sites(SITES)

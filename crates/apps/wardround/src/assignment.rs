@@ -3,8 +3,10 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use wardround_identity::{Approval, Approvals, Name};
-use wardround_site::{charter_served_by, is_state_folder};
+use wardround_identity::{Approval, Approvals, Kit, Name};
+use wardround_site::{charter_served_by, check_state_owner, is_state_folder};
+
+use crate::state_folders;
 
 pub enum Assignment {
     Study(Approval),
@@ -18,7 +20,9 @@ impl Assignment {
         let approvals = Approvals::in_kit(kit);
         let Some(name) = name else {
             let served = state.map(|state| study_served_by(state, &approvals)).transpose()?.flatten();
-            return Ok(Self::Study(approvals.choose(served.as_ref())?));
+            let approval = approvals.choose(served.as_ref())?;
+            state.map(|state| check_no_other_study_was_meant(state, &approval)).transpose()?;
+            return Ok(Self::Study(approval));
         };
         let runs = approvals.runs_of(name)?;
         // A folder that has served one study holds that study's secrets, and its command has that study's trainer.
@@ -49,4 +53,22 @@ fn study_served_by(state: &Path, approvals: &Approvals) -> Result<Option<Name>> 
         }
     }
     Ok(None)
+}
+
+/// A folder that has joined no round is free for any study. But a service that restarts has the trainer and the records of
+/// the study that it waited for, so it must not take whichever approval is left.
+fn check_no_other_study_was_meant(state: &Path, approval: &Approval) -> Result<()> {
+    let (kit, study) = (approval.kit(), &approval.study);
+    if charter_served_by(state).is_none_or(|served| served == approval.charter) {
+        return Ok(());
+    }
+    // The agent itself refuses a folder that has joined a round.
+    let is_free = check_state_owner(state, &Kit::load(kit)?, approval.charter).is_ok();
+    ensure!(
+        !is_free || state_folders::last_study_in(kit, state)?.as_ref() == Some(study),
+        "the agent in {} was started for a charter that is no longer approved. If its trainer and records are meant for \
+         {study}, start it with `--study {study}`",
+        state.display()
+    );
+    Ok(())
 }

@@ -94,6 +94,12 @@ pub fn add(kit: &Path, new: &StateFolder) -> io::Result<()> {
     File::open(kit)?.sync_all()
 }
 
+/// The study for which this folder was last listed.
+pub fn last_study_in(kit: &Path, folder: &Path) -> io::Result<Option<Name>> {
+    let folder = resolved(folder);
+    Ok(in_kit(kit)?.into_iter().rfind(|it| it.folder == folder).map(|it| it.study))
+}
+
 /// The folder in which an agent has last taken up this study.
 fn last_listed(kit: &Path, study: &Name) -> io::Result<Option<StateFolder>> {
     Ok(in_kit(kit)?.into_iter().rfind(|it| it.study == *study))
