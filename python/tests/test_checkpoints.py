@@ -15,6 +15,7 @@ import torch
 import study
 import wardround
 from alliance import SMALLEST_STUDY
+from known_issue import known_issue, promise
 from launched import LOOP, dev
 from scripted import Scripted
 
@@ -135,6 +136,28 @@ def test_only_an_adapter_that_peft_would_load_is_written_as_a_folder(tmp_path, n
         scripted.operate("study start study.toml --charter charter.json")
         scripted.attempt("model get --kit operator --like net --out x")
         assert Path("x").exists() == ("default" in name)
+
+
+def is_written_like_a_base(folder: Path, names: list[str]) -> bool:
+    write_shards()
+    with Scripted(folder) as scripted:
+        scripted.open()
+        assert scripted.sign({name: np.zeros((2, 2), np.float32) for name in names})
+        scripted.operate("study start study.toml --charter charter.json")
+        run = scripted.attempt("model get --kit operator --like net --out x")
+        assert Path("x").exists() != ("wrapped network" in run.stderr), run.stderr
+        return Path("x").exists()
+
+
+@pytest.mark.parametrize("names", ["model.a model.b", "a _orig_mod.b", "bert.a bert.b head"])
+def test_a_wrapped_network_is_not_written_like_the_one_inside_it(tmp_path, names):
+    assert is_written_like_a_base(tmp_path, names.split()) == ("head" in names)
+
+
+@known_issue("like-a-wrapped-network")
+def test_nor_is_one_whose_wrapper_has_a_head(tmp_path):
+    is_written = is_written_like_a_base(tmp_path, ["backbone.a", "backbone.b", "head"])
+    promise(not is_written, "from_pretrained finds none of the folder's tensors")
 
 
 def test_a_tensor_with_a_name_like_those_of_the_sums_is_not_dropped(tmp_path):

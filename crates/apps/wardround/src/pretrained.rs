@@ -1,13 +1,13 @@
 //! Writes a version as a folder that Hugging Face's `from_pretrained` loads: the weights, beside the configuration and the
 //! tokenizer of the folder that the first model came from.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::{self, Read};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Component, Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 use wardround_client::Client;
 use wardround_model::{DType, Header, is_pooled, with_default_metadata};
@@ -25,6 +25,14 @@ const CONFIGURATIONS: [&str; 2] = ["config.json", "adapter_config.json"];
 /// The extensions of configurations, tokenizers, chat templates and a network's own code. Nothing else beside the network is copied,
 /// so that no loader can find the old weights in another format.
 const COPIED: [&str; 8] = ["json", "txt", "model", "spm", "tiktoken", "codes", "jinja", "py"];
+
+/// What `torch.compile` puts before the names of a module's tensors.
+const COMPILED: &str = "_orig_mod.";
+
+#[derive(Deserialize)]
+struct ShardIndex {
+    weight_map: BTreeMap<String, String>,
+}
 
 /// An entry of the `modules.json` of Sentence Transformers.
 #[derive(Deserialize)]
@@ -78,6 +86,13 @@ impl Original {
              that the PEFT network's `save_pretrained` wrote, in place of {}",
             self.folder.display()
         );
+        if let Some(prefix) = self.prefix_of_a_wrapper(&header) {
+            bail!(
+                "the study's tensors have `{prefix}` in their names, as those of a wrapped network do, so `from_pretrained` \
+                 would not find them; fetch the version without --like, load it with `load_state_dict`, and call the \
+                 network's `save_pretrained`"
+            );
+        }
         let types = float_types(&header);
         for name in names {
             let (from, to) = (self.folder.join(&name), draft.path().join(&name));
@@ -106,6 +121,37 @@ impl Original {
         let is_injected = has(".base_layer") && !self.folder.join("adapter_config.json").is_file();
         let has_its_tensors = !adapter.is_file() || names(&header_of(&adapter)?).is_subset(&ours);
         Ok(has_its_tensors && !is_injected && !has(".modules_to_save"))
+    }
+
+    /// What `torch.compile` or a module around the network has added to its names. Transformers does load a base's tensors
+    /// behind a prefix, if the network has a head beside them.
+    fn prefix_of_a_wrapper<'a>(&self, version: &'a Header) -> Option<&'a str> {
+        let layout = version.layout();
+        let tensors = || layout.tensors().iter().filter(|it| !is_pooled(&it.name));
+        if tensors().any(|it| it.name.contains(COMPILED)) {
+            return Some(COMPILED);
+        }
+        let own = self.names_of_tensors().ok()?;
+        let has_most_behind = |prefix: &str| {
+            let found = own.iter().filter(|name| layout.position(&format!("{prefix}{name}")).is_some());
+            2 * found.count() > own.len()
+        };
+        if has_most_behind("") {
+            return None;
+        }
+        let matrices = || tensors().filter(|it| it.shape.len() > 1);
+        let first = &matrices().next()?.name;
+        let mut prefixes = first.match_indices('.').map(|(end, _)| &first[..=end]);
+        prefixes.find(|prefix| matrices().all(|it| it.name.starts_with(prefix)) && has_most_behind(prefix))
+    }
+
+    fn names_of_tensors(&self) -> Result<Vec<String>> {
+        let weights = weights_in_folder(&self.folder)?;
+        if weights.extension().is_some_and(|it| it == "json") {
+            let index: ShardIndex = serde_json::from_slice(&fs::read(weights)?)?;
+            return Ok(index.weight_map.into_keys().collect());
+        }
+        Ok(header_of(&weights)?.layout().tensors().iter().map(|it| it.name.clone()).collect())
     }
 
     /// Their paths within the folder. Other subfolders stay behind, since they may hold the old weights, or anything else.
