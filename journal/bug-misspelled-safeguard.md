@@ -6,7 +6,7 @@
 
 **The cause.** TOML puts such a key into `[settings]`, where trainers may use any name. Only a correctly spelled key was recognized as misplaced.
 
-**The fix.** Signing also refuses a name that is one slip away from a safeguard's, if its value has that safeguard's form. A slip is a wrong, missing, added or swapped letter, and case and hyphens do not count. A few ordinary words, such as `headers` and `sizes`, stay free. A test of this fix (QG4) added Keras's `clipnorm`, `focal`, and `reader` and `site` in an inner table.
+**The fix.** Signing also refuses a name that is one slip away from a safeguard's, if its value has that safeguard's form. A slip is a wrong, missing, added or swapped letter, and case and hyphens do not count. A few ordinary words, such as `headers` and `sizes`, stay free. A test of this fix (QG4) added Keras's `clipnorm`, `focal`, and `reader` and `site` in an inner table, also in capitals.
 
 **The tests.** `a_safeguard_below_settings_is_refused_with_any_one_slip_in_its_name` and the test after it, in `cargo test --workspace --test study_file`. They replace the expected failure, which showed the bug on `study sign`.
 

@@ -492,7 +492,7 @@ fn a_safeguard_below_settings_is_refused_with_any_one_slip_in_its_name() {
 fn a_trainers_setting_may_be_one_letter_away_from_a_safeguard() {
     let settings = "headers = ['age']\nreader = 'csv'\nsizes = [64, 32]\nsides = ['left']\nsite = 'lung'\n\
                     locale = 'de'\nfocal = ['head']\nprivate = true\nblue = 0.3\nclipnorm = 1.0\n\
-                    data = { reader = ['ITKReader'], site = ['colon'], sizes = ['s'] }";
+                    data = { reader = ['ITKReader'], site = ['colon'], SITE = ['a'], sizes = ['s'] }";
     define(&format!("{SMALLEST}[settings]\n{settings}"), 0.0).unwrap();
 }
 

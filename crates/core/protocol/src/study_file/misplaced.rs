@@ -41,7 +41,7 @@ impl StudyFile {
     pub(super) fn check_no_key_is_misplaced(&self) -> Result<(), StudyFileError> {
         let own = self.settings.iter().filter(|(key, _)| !HARMLESS.contains(&key.as_str()));
         let inner = self.settings.values().flat_map(entries_in).filter(|(key, _)| {
-            !SINGULARS.contains(&key.as_str())
+            !SINGULARS.contains(&key.to_lowercase().as_str())
                 && safeguard_like(key).is_some_and(|safeguard| OPEN_BY_DEFAULT.contains(&safeguard))
         });
         for (key, value) in own.chain(inner) {
