@@ -6,10 +6,10 @@
 
 **The cause.** The adapter asked for a task first, and then ran the script again in the same process.
 
-**The fix.** Each round gets a new interpreter. It asks for a task at the script's first `is_running` or `receive`. The process that finds the study over exits there, or the lines after the loop could save an untrained network.
+**The fix.** Each round gets a new interpreter. The first asks for a task at the script's first `is_running` or `receive`, and [later ones before they run it](bug-flare-starts-once-more.md). The process that finds the study over exits there, or the lines after the loop could save an untrained network.
 We first forked the adapter. An independent test of the clients (Z1) called `flare.run` from a program that had read its records. Every round then drew the same random numbers, OpenMP hung, and the child's exit deleted the caller's temporary folder. `python/tests/test_flare_caller.py` covers that. The first cure used `-P` and `os.memfd_create`, which Python 3.10 and conda's Python lack (QC1). A metric without a name is left out.
 
-**The test** is `test_each_round_of_a_flare_script_has_a_new_process_that_loads_before_it_asks`.
+**The test** is `test_each_round_of_a_flare_script_has_a_new_process_and_none_starts_after_the_last`.
 
 **The cost.** The script imports its libraries in each round, as it does under FLARE, which takes some seconds with PyTorch. A module no longer caches records. `--launch-once` avoids both.
 

@@ -6,6 +6,7 @@ import pytest
 
 from alliance import command
 from cluster import TIMEOUT_S
+from known_issue import known_issue, promise
 from test_other_clients import flare_site
 
 FLARE_CLIENT = """
@@ -46,6 +47,31 @@ def test_a_flare_site_with_one_sample_is_told_why_and_still_takes_part(
         agent.give(model)
         assert [agent.receive()["kind"] for _ in range(3)] == ["evaluation", "metric", "update"]
     assert "--records" in capfd.readouterr().err
+
+
+def losses_sent(rounds: list[dict], python: str, model, folder) -> list[float]:
+    """Each of `rounds` has the script's metrics."""
+    body = (
+        "flare.init(); m = flare.receive(); flare.send(flare.FLModel(params=m.params, metrics=m.meta['m']))"
+    )
+    losses = []
+    with flare_site(body, python, folder) as agent:
+        for metrics in rounds:
+            agent.give(model, {"m": metrics})
+            while (message := agent.receive())["kind"] != "update":
+                losses += [message["loss"]] if message["kind"] == "evaluation" else []
+    return losses
+
+
+def test_a_training_loss_does_not_stand_in_between_two_validations(frameworks_python, model, tmp_path):
+    rounds = [{"loss": 0.2, "val_loss": 0.9}, {"loss": 0.1}, {"loss": 0.1, "val_loss": 0.8}]
+    assert losses_sent(rounds, frameworks_python, model, tmp_path) == [0.9, 0.8]
+
+
+@known_issue("flare-loss-before-validation")
+def test_nor_does_it_before_the_first_validation(frameworks_python, model, tmp_path):
+    sent = losses_sent([{"loss": 0.2}, {"loss": 0.1, "val_loss": 0.8}], frameworks_python, model, tmp_path)
+    promise(sent == [0.8], f"the history has the losses {sent}")
 
 
 @pytest.mark.parametrize(("validating", "shown"), [(0, 0.1123), (2, None), (3, 0.6123)])

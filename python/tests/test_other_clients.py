@@ -255,7 +255,7 @@ def test_what_flare_offers_and_wardround_does_not_is_explained(
         assert advice in agent.receive()["message"]
 
 
-def test_each_round_of_a_flare_script_has_a_new_process_that_loads_before_it_asks(
+def test_each_round_of_a_flare_script_has_a_new_process_and_none_starts_after_the_last(
     frameworks_python, model, tmp_path
 ):
     body = f"""
@@ -274,15 +274,17 @@ def test_each_round_of_a_flare_script_has_a_new_process_that_loads_before_it_ask
         print("trained", file=open("{tmp_path}/notes", "a"), flush=True)
     """
     with flare_site(body, frameworks_python, tmp_path) as agent:
+        agent.stream.peek()
+        assert (tmp_path / "notes").read_text().split() == ["loaded"]
         for number in range(3):
             agent.give(model)
             assert agent.update().tolist() == [1, 0, 0, 0, 0]
             assert (tmp_path / "notes").read_text().count("loaded") > number
         assert agent.receive()["kind"] == "ready"
-        assert (tmp_path / "notes").read_text().split() == ["loaded", "trained"] * 3 + ["loaded"]
+        assert (tmp_path / "notes").read_text().split() == ["loaded", "trained"] * 3
         agent.send("finish")
         assert agent.process.wait(300) == 0
-    assert (tmp_path / "notes").read_text().count("trained") == 3
+    assert (tmp_path / "notes").read_text().split() == ["loaded", "trained"] * 3
 
 
 @pytest.mark.parametrize("setting", [[1.0, 2.5], [1, 2.5], [[1], [2]]])

@@ -17,6 +17,7 @@ import runpy
 import subprocess
 import sys
 from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import astuple, dataclass
 from typing import Any
 
 import nvflare.client.api
@@ -60,13 +61,23 @@ def run(
         raise FileNotFoundError(f"there is no script {script}")
     sys.path.insert(0, os.path.dirname(os.path.abspath(script)))
     sys.argv = [script, *arguments]
+    past = _Past()
     if launch_once or not has_agent():
         tasks = connect(samples=samples)
-        while _run_script(script, _ClientAPI(tasks, launch_once, samples, records, site_name, params)):
+        while _run_script(script, _ClientAPI(tasks, launch_once, samples, records, site_name, params, past)):
             pass
     else:
-        while _play_in_new_process(samples, records, site_name, params):
+        while _play_in_new_process(samples, records, site_name, params, past):
             pass
+
+
+@dataclass
+class _Past:
+    """What the script's earlier rounds have done."""
+
+    has_run: bool = False
+    has_validated: bool = False
+    """Whether it has sent a `val_loss` or an `eval_loss`. Its `loss` is then that of its training."""
 
 
 def _run_script(script: str, api: _ClientAPI) -> bool:
@@ -75,7 +86,10 @@ def _run_script(script: str, api: _ClientAPI) -> bool:
     DataBus().put_data(CLIENT_API_KEY, api)
     nvflare.client.api.context_dict.clear()
     try:
-        runpy.run_path(script, run_name="__main__")
+        # A start after the last round could overwrite the files that the script wrote in that round.
+        if not api.past.has_run or api.is_running():
+            api.past.has_run = True
+            runpy.run_path(script, run_name="__main__")
     except SystemExit as exit:
         if exit.code:
             raise
@@ -84,29 +98,35 @@ def _run_script(script: str, api: _ClientAPI) -> bool:
     return not api.is_study_over
 
 
-def _play_in_new_process(samples: int, records: int | None, site_name: str, params: str | None) -> bool:
+def _play_in_new_process(
+    samples: int, records: int | None, site_name: str, params: str | None, past: _Past
+) -> bool:
     """Returns whether the study goes on. If the script fails, this process exits too.
 
     A fork would share the caller's random state, thread pools and exit handlers.
     """
     sys.stdout.flush()
     with open(nameless_file(), "r+b", buffering=0) as file:
-        pickle.dump((sys.path, sys.argv, operator.index(samples), records, site_name, params), file)
+        pickle.dump(
+            (sys.path, sys.argv, operator.index(samples), records, site_name, params, astuple(past)), file
+        )
         file.seek(0)
         command = [sys.executable, "-c", _NEW_PROCESS, str(file.fileno())]
         if status := subprocess.run(command, pass_fds=[file.fileno()]).returncode:
             sys.exit(status if status > 0 else f"the script was ended by signal {-status}")
-        return os.pread(file.fileno(), 1, 0) == bytes([True])
+        goes_on, past.has_run, past.has_validated = (it == 1 for it in os.pread(file.fileno(), 3, 0))
+        return goes_on
 
 
-# The file brings the orders, and its first byte takes the result back.
+# The file brings the orders, and its first bytes take the result back.
 _NEW_PROCESS = """
 import os, pickle, sys
 file = open(int(sys.argv[1]), "rb")
-sys.path[:], sys.argv[:], samples, *others = pickle.load(file)
+sys.path[:], sys.argv[:], samples, *others, past = pickle.load(file)
 from wardround import connect, flare
-api = flare._ClientAPI(connect(samples=samples), False, samples, *others)
-os.pwrite(file.fileno(), bytes([flare._run_script(sys.argv[0], api)]), 0)
+api = flare._ClientAPI(connect(samples=samples), False, samples, *others, flare._Past(*past))
+goes_on = flare._run_script(sys.argv[0], api)
+os.pwrite(file.fileno(), bytes([goes_on, api.past.has_run, api.past.has_validated]), 0)
 """
 
 
@@ -137,7 +157,9 @@ class _ClientAPI(InProcessClientAPI):  # type: ignore[misc]
         records: int | None,
         site_name: str,
         params: str | None,
+        past: _Past,
     ) -> None:
+        self.past = past
         self.has_sent = False
         self.is_study_over = False
         self._tasks = tasks
@@ -189,7 +211,9 @@ class _ClientAPI(InProcessClientAPI):  # type: ignore[misc]
         metrics = model.metrics if isinstance(model.metrics, Mapping) else {}
         if model.metrics is not None and metrics is not model.metrics:
             logging.getLogger("wardround").warning("a metric without a name is not sent; return a dictionary")
-        loss = next((metrics[key] for key in _LOSSES if key in metrics), None)
+        self.past.has_validated |= any(key in metrics for key in _VALIDATION_LOSSES)
+        names = _VALIDATION_LOSSES if self.past.has_validated else _LOSSES
+        loss = next((metrics[key] for key in names if key in metrics), None)
         weights = dict(model.params)
         if model.params_type == ParamsType.DIFF:
             # The script may have changed the arrays that it received, so this takes the originals.
@@ -256,7 +280,8 @@ class _ClientAPI(InProcessClientAPI):  # type: ignore[misc]
 
 
 # By FLARE's convention, `metrics` are about the model that was received.
-_LOSSES = ("val_loss", "eval_loss", "loss")
+_VALIDATION_LOSSES = ("val_loss", "eval_loss")
+_LOSSES = (*_VALIDATION_LOSSES, "loss")
 
 
 def _add(old: Any, step: Any) -> Any:
