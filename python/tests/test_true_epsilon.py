@@ -221,6 +221,26 @@ def test_each_patient_draws_random_numbers_of_its_own(model, draw):
     assert np.count_nonzero(gradient_step(script, model)) > 1
 
 
+@pytest.mark.parametrize(
+    ("generator", "draw"),
+    [
+        ("np.random.default_rng(0)", "own.integers(4)"),
+        ("np.random.RandomState(0)", "own.randint(4)"),
+        ("random.Random(0)", "own.randrange(4)"),
+        ("torch.Generator().manual_seed(0)", "int(torch.randint(4, [], generator=own))"),
+    ],
+)
+def test_so_it_does_from_a_generator_of_the_scripts_own(model, generator, draw):
+    script = f"""
+        import random, torch
+        for task in wardround.connect(samples=20):
+            own = {generator}
+            gradient = lambda _: dict(w=(np.arange(4) == {draw}).reshape(2, 2) / 10)
+            task.submit_gradients([0] * 20, gradient, seconds_each=60)
+    """
+    assert np.count_nonzero(gradient_step(script, model)) > 1
+
+
 @known_issue("refusal-shows-patient-count")
 def test_one_more_patient_does_not_decide_whether_the_site_takes_part(model):
     script = """

@@ -20,10 +20,12 @@ import sys
 import time
 import traceback
 from collections.abc import Callable
-from typing import NoReturn
+from typing import Any, NoReturn
 
 import numpy as np
 from numpy.typing import NDArray
+
+from ._seeds import draw_new_seeds, find_generators
 
 Values = NDArray[np.float64]
 
@@ -46,6 +48,7 @@ class Apart:
         self._seconds = seconds_each
         self._dying: int | None = None
         self._files = _files_being_read()
+        self._generators = find_generators()
 
     def __enter__(self) -> Apart:
         return self
@@ -64,7 +67,7 @@ class Apart:
             try:
                 child = os.fork()
                 if child == 0:
-                    _work_and_exit(work, values, writer, self._seconds, self._files)
+                    _work_and_exit(work, values, writer, self._seconds, self._files, self._generators)
             finally:
                 os.close(writer)
             try:
@@ -95,14 +98,19 @@ class Apart:
 
 
 def _work_and_exit(
-    work: Callable[[Values], None], values: Values, reports: int, seconds: float, files: list[int]
+    work: Callable[[Values], None],
+    values: Values,
+    reports: int,
+    seconds: float,
+    files: list[int],
+    generators: list[Any],
 ) -> NoReturn:
     try:
         try:
             # This ends the process if the trainer is killed meanwhile.
             signal.signal(signal.SIGALRM, signal.SIG_DFL)
             signal.alarm(int(min(seconds, 1e6)) + 2)
-            _draw_new_seeds()
+            draw_new_seeds(generators)
             _forbid_processes()
             _open_again(files)
             work(values)
@@ -147,14 +155,6 @@ def _forbid_processes() -> None:
     sys.addaudithook(lambda event, _: refuse() if event in _STARTS else None)
     # `multiprocessing` calls this directly, which makes no audit event.
     _posixsubprocess.fork_exec = refuse
-
-
-def _draw_new_seeds() -> None:
-    """Otherwise every patient would get the same random numbers, such as dropout's, in every round."""
-    if random := sys.modules.get("numpy.random"):
-        random.seed(int.from_bytes(os.urandom(4), "little"))
-    if torch := sys.modules.get("torch"):
-        torch.default_generator.manual_seed(int.from_bytes(os.urandom(7), "little"))
 
 
 def _flush_output() -> None:
