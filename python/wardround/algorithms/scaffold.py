@@ -5,7 +5,8 @@ that names that control, so a site whose update was lost knows that, and the two
 
 A site may lack the control that its note names, as it does after the study has gone back. It then makes
 all notes negative, and in the next round all sites begin their controls afresh. Only its owner can take a
-control out of the total, so they do the same once a site has stayed away for long.
+control out of the total, so they do the same once a site has stayed away for long. Until the others' controls
+are back in the total, each site goes on with its last correction.
 """
 
 from __future__ import annotations
@@ -74,17 +75,17 @@ def correction(
     total = _total(task.pooled, notes) if task.pooled else np.zeros(length)
     note = round(total[notes + site])
     new_note = _new_note(task, limit, unlike=note)
-    old = _load(_path(folder, note), notes) if note else np.zeros(notes)
+    old = _load(_path(folder, task, note), notes) if note else np.zeros(notes)
     # Rank 0's control is the one that counts. The other ranks' serve only where that cannot be read.
-    copies = (_load(_path(it, note), notes) for it in sorted(Path(folder).glob("rank-*")))
+    copies = (_load(_path(it, task, note), notes) for it in sorted(Path(folder).glob("rank-*")))
     own = next((it for it in itertools.chain([old], copies) if note and it is not None), new)
     Path(folder).mkdir(0o700, parents=True, exist_ok=True)
     folder = Path(folder, f"rank-{task._rank}" if task._rank else "")
-    _store(new, _path(folder, new_note), keeping=_path(folder, note) if task.pooled else None)
+    _store(new, _path(folder, task, new_note), keeping=_path(folder, task, note) if task.pooled else None)
     # Its update is then unlike the one that it may have sent for this model before.
     task._is_cut_short |= old is None and not task._rank
     change = np.zeros(length)
-    if _has_a_stale_control(task, total, slope, folder / "notes.f64") or old is None:
+    if _has_a_stale_control(task, total, slope, _file(folder, task, "notes")) or old is None:
         cause = f"{folder} lacks its control" if old is None else "a site has stayed away"
         log.warning("at version %d, %s, so all sites begin afresh", task.version, cause)
         # Nobody uses this total. Without noise it could show one site's part.
@@ -102,15 +103,27 @@ def correction(
         # A round in which nobody moves is saved. But the aborts may have another cause, and a step of zeros
         # may itself be refused, so the two kinds of attempt take turns.
         return -slope
-    last = folder / "correction.f64"
-    if total[notes - 1]:
-        result = np.asarray(total[: notes - 1] / total[notes - 1] - own[:-1] / own[-1])
-        _write(np.append(result, task.version), last)
-        return result
-    # While all begin afresh, a round without corrections would throw a good model off.
-    if (kept := _load(last, notes)) is not None and kept[notes - 1 :].tolist() == [task.version - 1]:
-        return kept[:-1].copy()
-    return np.zeros_like(slope)
+    last, holders = _file(folder, task, "correction"), int(np.count_nonzero(total[notes:]))
+    if task.pooled and (stored := _load(last, notes + 1)) is not None and len(stored) == notes + 1:
+        kept, age, former_holders = stored[:-2].copy(), task.version - stored[-2], stored[-1]
+        if not holders or _awaits_controls(task.pooled, holders, former_holders, age):
+            # No correction, or one from a part of the sites, would throw a good model off. An older one
+            # may be that of a spoiled model, so it serves only if it still cancels some of the gradient.
+            is_of_use = age == 1 or np.linalg.norm(slope + kept) < np.linalg.norm(slope)
+            return kept if is_of_use else np.zeros_like(slope)
+    if not total[notes - 1]:
+        return np.zeros_like(slope)
+    result = np.asarray(total[: notes - 1] / total[notes - 1] - own[:-1] / own[-1])
+    _write(np.append(result, [task.version, holders]), last)
+    return result
+
+
+def _awaits_controls(pooled: wardround.Pooled, holders: int, former_holders: float, versions: float) -> bool:
+    """Whether the total has lost more than one leaver's control, and the others may just not be drawn yet."""
+    if holders >= former_holders - 1 or versions < 1:
+        return False
+    share_absent = 1 - _contributors.count(pooled) / former_holders
+    return bool(former_holders * share_absent**versions >= _NEEDLESS_RESTARTS)
 
 
 def _total(pooled: wardround.Pooled, notes: int) -> Floats:
@@ -165,15 +178,24 @@ def _new_note(task: wardround.Task, limit: float, unlike: int) -> int:
     return note + (note == unlike)
 
 
-def _path(folder: str | os.PathLike[str], note: int) -> Path:
-    return Path(folder, f"control-{note}.f64")
+def _path(folder: str | os.PathLike[str], task: wardround.Task, note: int) -> Path:
+    return _file(folder, task, f"control-{note}")
+
+
+def _file(folder: str | os.PathLike[str], task: wardround.Task, name: str) -> Path:
+    """Studies that run side by side may share the folder."""
+    return Path(folder, f"{name}.{hashlib.sha256(task.study.encode()).hexdigest()[:12]}.f64")
+
+
+def _in_release_0_4(path: Path) -> Path:
+    return path.with_suffix("").with_suffix(".npy")
 
 
 def _load(path: Path, length: int) -> Floats | None:
     """It is `None` if the file is missing or damaged. Release 0.4.0 stored it as `.npy`."""
     if not path.exists():
         with contextlib.suppress(OSError, ValueError, EOFError):
-            return np.asarray(np.load(path.with_suffix(".npy"))[:length])
+            return np.asarray(np.load(_in_release_0_4(path))[:length])
         return None
     file = path.read_bytes()
     control = np.frombuffer(file[32 : len(file) - len(file) % 8])
@@ -186,10 +208,10 @@ def _store(control: Floats, path: Path, keeping: Path | None) -> None:
     A first version names no control to keep. It may be a trial beside a study that has two older ones here.
     """
     path.parent.mkdir(0o700, parents=True, exist_ok=True)
-    stored = [*path.parent.glob("control-*.f64"), *path.parent.glob("control-*.npy")]
+    stored = [*path.parent.glob(f"control-*{path.suffixes[0]}.f64"), *path.parent.glob("control-*.npy")]
     kept = [keeping] if keeping else sorted(stored, key=os.path.getmtime)[:2]
     for stale in stored:
-        if stale.stem not in [it.stem for it in (path, *kept)]:
+        if not any(stale in (it, _in_release_0_4(it)) for it in (path, *kept)):
             stale.unlink(missing_ok=True)
     _write(control, path)
 
