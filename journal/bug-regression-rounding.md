@@ -15,7 +15,7 @@
 | Scale by the last pooled Hessian | A site that overflows must leave its part out, and the total then shows the other sites' |
 | Send each value as three whole numbers, its digits in the base 2^98 | Chosen. It has no state and takes no round. Each site adds half a last digit of noise, or the lowest digits would be the smallest site's alone |
 
-**The fix** is `_wide.py`, with only the Hessian's upper triangle sent. The solver bounds what the encoding and float64 can have changed, and refuses beyond 1e-4 of a standard error.
+**The fix** is `_wide.py`. We first sent only the Hessian's upper triangle, [which was a mistake](bug-finite-differences.md). The solver bounds what the encoding and float64 can have changed, and refuses beyond 1e-4 of a standard error.
 That bound also judges the sums of a study of 0.4.0, which goes on unless they are too coarse. The solver no longer uses LAPACK, whose last digits vary by machine, since sites must agree on every bit.
 
 **The tests** are in `test_drawn_regressions.py`. They draw 1 to 300 columns with those units, and demand 1e-8 of a standard error.

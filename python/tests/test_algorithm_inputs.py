@@ -1,5 +1,6 @@
 """The ready-made algorithms refuse records that they would misread, and name the cause. These run alone."""
 
+import contextlib
 import sys
 import types
 
@@ -9,6 +10,8 @@ import pytest
 import xgboost
 
 import wardround
+from known_issue import known_issue, promise
+from wardround._metrics import measure
 from wardround._records import to_floats
 from wardround.algorithms import regression, table_one, trees
 
@@ -31,6 +34,8 @@ MISTAKES = {
     "NA label": (X, pd.Series(LABELS, dtype="boolean").mask(IS_LAST), "outcome is missing"),
     "one label": (X, [1], "each of the 40 records"),
     "shuffled labels": (FRAME, pd.Series(LABELS)[::-1], "another order"),
+    "shuffled beside a dictionary": (dict(FRAME), pd.Series(LABELS)[::-1], "another order"),
+    "shuffled column": (dict(FRAME) | {"age": FRAME.age[::-1]}, LABELS, "another order"),
     "absent column": (FRAME[["age"]], LABELS, r"names: \['pulse'\]"),
     "column twice": (FRAME[["age", "pulse", "age"]], LABELS, r"names: \['age'\]"),
     "narrow array": (X[:, :1], LABELS, "a row of 2 columns"),
@@ -136,11 +141,26 @@ def test_the_gaps_of_a_categorical_are_missing_in_a_frame_of_whole_numbers():
         assert to_floats(values, missing=-1).tolist() == [[1, 3], [2, -1]]
 
 
-def test_a_matrix_that_is_not_symmetric_is_no_hessian():
+def test_times_and_events_in_different_orders_are_refused():
     sign(regression.terms(2))
-    regression.newton(lambda beta: (1 - beta, np.array([[4e12, 1.5], [1.6, 1]])), samples=9)
-    with pytest.raises(ValueError, match="not symmetric"):
-        regression.newton(lambda beta: (1 - beta, np.array([[4, 1.5], [0, 1]])), samples=9)
+    with pytest.raises(ValueError, match="another order"):
+        regression.cox(X, pd.Series(DAYS), pd.Series(LABELS)[::-1])
+
+
+def test_one_hot_labels_are_not_taken_for_twice_the_records():
+    sign({"model": {"w": np.zeros(2)}})
+    task, one_hot = next(wardround.connect(samples=40)), np.eye(2)[LABELS]
+    for labels in one_hot, one_hot.T:
+        with pytest.raises(ValueError, match="one-hot"):
+            task.evaluate(labels, np.full(labels.shape, 0.5))
+    task.evaluate(LABELS.reshape(4, 10), np.full((4, 10), 0.5))
+
+
+@known_issue("arrays-taken-for-records")
+def test_a_comparison_that_was_broadcast_is_not_taken_for_more_records():
+    with contextlib.suppress(ValueError):
+        figures = measure("accuracy", {"kind": "mean"}, LABELS[:, None] == LABELS, 40)
+        promise(figures["value"] == 1, f"right guesses have {figures}")
 
 
 def test_a_series_trains_alone_on_its_first_run():

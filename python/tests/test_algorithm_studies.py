@@ -114,6 +114,16 @@ def test_two_scaffold_sites_with_one_number_are_told():
         least_squares("site // 2")
 
 
+def test_an_optimizer_among_the_common_keys_does_not_reach_a_forest():
+    x = np.random.default_rng(0).integers(0, 10, (300, 2))
+    terms, data = trees.terms(2, trees=2, depth=1), [(x, x[:, 0] > 6)] * 3
+    plain, other = (
+        run("trees.boost(*data)", data, common | terms).model["leaves"]
+        for common in ({}, {"optimizer": {"name": "FedAvgM", "momentum": 0.5}})
+    )
+    np.testing.assert_array_equal(other, plain)
+
+
 def test_a_second_study_of_one_shape_starts_if_it_has_other_columns_or_accepts_the_risk(alliance):
     alliance.start_nodes()
     alliance.operate("cluster wait")

@@ -80,6 +80,36 @@ regression.newton(derivatives, samples=1, log_likelihood=lambda beta: y @ x @ be
     assert_optimal(regression.result(last.model, last.pooled), sm.Poisson(y, x), np.ones(2))
 
 
+FORWARD_DIFFERENCES = """
+x, y = data
+score = lambda beta: x.T @ (y - 1 / (1 + np.exp(-x @ beta)))
+hessian = lambda beta: np.array([(score(beta) - score(beta + step)) / {0} for step in {0} * np.eye(3)])
+regression.newton(lambda beta: (score(beta), hessian(beta).T), samples=len(y))
+"""
+
+
+@pytest.mark.parametrize("step", [1e-5, 1e-4])
+def test_a_hessian_from_forward_differences_gives_the_fit(step):
+    random = np.random.default_rng(9)
+    inputs = [random.normal([1, 60, 140], [0, 15, 4], (count, 3)) for count in (2000, 700, 90)]
+    sites = [(x, random.random(len(x)) < 1 / (1 + np.exp(-x @ [3, 0.03, -0.05]))) for x in inputs]
+    last = run(FORWARD_DIFFERENCES.format(step), sites, regression.terms(3))
+    fit, expected = regression.result(last.model, last.pooled), sm.Logit(*joined(sites)[::-1]).fit(disp=False)
+    np.testing.assert_allclose(fit.coefficients, expected.params, rtol=1e-6)
+    np.testing.assert_allclose(fit.standard_errors, expected.bse, rtol=0.01)
+
+
+def test_a_matrix_that_is_not_symmetric_is_no_hessian():
+    def fit(matrix: list) -> regression.Fit:
+        lines = "regression.newton(lambda beta: (data @ (1 - beta), data), samples=9)"
+        last = run(lines, [np.array(matrix)] * 3, regression.terms(2) | {"rounds": 4})
+        return regression.result(last.model, last.pooled)
+
+    np.testing.assert_allclose(fit([[4e12, 1.5], [1.6, 1]]).coefficients, 1)
+    with pytest.raises(ValueError, match="not symmetric"):
+        fit([[4, 1.5], [0, 1]])
+
+
 def test_columns_are_matched_by_their_signed_names():
     sites, units = draw(6, 3)
     frames = [pd.DataFrame(x, columns=list("cab")).assign(note="text") for x, _, _ in sites]
@@ -100,6 +130,17 @@ def test_a_column_that_predicts_the_outcome_gives_no_fit_however_long_the_study_
     terms = regression.terms(["age", "autopsy"]) | {"rounds": 40}
     with pytest.raises((ValueError, wardround.SimulationError), match=r"`autopsy`.* predicts the outcome"):
         last = run("regression.logistic(*data)", [(x, labels)] * 3, terms)
+        regression.result(last.model, last.pooled)
+
+
+def test_nor_does_it_in_a_study_that_continues_anothers_fit():
+    random = np.random.default_rng(0)
+    labels = random.random(500) < 0.5
+    x = np.column_stack([random.normal(size=500), labels & (random.random(500) < 0.1)])
+    terms = regression.terms(["age", "autopsy"]) | {"rounds": 20}
+    terms["model"]["beta"][1] = 20
+    last = run("regression.logistic(*data)", [(x, labels)] * 3, terms)
+    with pytest.raises(ValueError, match=r"`autopsy`.* predicts the outcome"):
         regression.result(last.model, last.pooled)
 
 

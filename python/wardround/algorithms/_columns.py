@@ -46,6 +46,7 @@ def in_signed_order(inputs: Any, task: wardround.Task, count: int) -> Floats:
     elif wrong := [name for name in names if own.count(name) != 1]:
         raise ValueError(f"the study needs exactly one column of each of these names: {wrong}")
     else:
+        check_order(*(inputs[name] for name in names))
         rows = np.column_stack([column(inputs, name) for name in names])
     if rows.ndim != 2 or rows.shape[1] != count:
         raise ValueError(f"pass a row of {count} columns for each record, not the shape {rows.shape}")
@@ -82,15 +83,24 @@ def beside(values: Any, inputs: Any, *, allows_times: bool = False) -> Floats:
     records = len(next(iter(inputs.values())) if isinstance(inputs, Mapping) else inputs)
     if numbers.shape != (records,):
         raise ValueError(f"pass one outcome for each of the {records} records, not the shape {numbers.shape}")
+    for other in inputs.values() if isinstance(inputs, Mapping) else [inputs]:
+        check_order(values, other)
+    return numbers
+
+
+def check_order(*parts: Any) -> None:
+    """Records are matched by their positions, so pandas' indexes must not show different orders."""
     pandas = sys.modules.get("pandas")
-    if pandas and isinstance(values, pandas.Series) and isinstance(inputs, pandas.DataFrame):
-        ours, theirs = values.index, inputs.index
-        if not ours.equals(theirs) and ours.isin(theirs).all():
+    indexes: list[Any] = []
+    for index in (it.index for it in parts if pandas and isinstance(it, pandas.Series | pandas.DataFrame)):
+        if any(index.equals(other) for other in indexes):
+            continue
+        if any(other.isin(index).all() for other in indexes):
             raise ValueError(
-                "the outcomes' index has the records in another order than that of the inputs; "
+                "the index of a column or of the outcomes has the records in another order than the rest; "
                 "align them, as in `outcomes.loc[inputs.index]`, or pass a plain array"
             )
-    return numbers
+        indexes.append(index)
 
 
 def label(names: Sequence[str] | None, index: int) -> str:

@@ -16,6 +16,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 import wardround
+from wardround._records import to_floats
 
 from . import _contributors, _wide
 from ._columns import label, names_in
@@ -35,7 +36,8 @@ _MOST_ERROR = 1e-4
 def sums(columns: int) -> dict[str, Any]:
     return {
         "score": _wide.terms(columns),
-        "hessian": _wide.terms(columns * (columns + 1) // 2),
+        # Finite differences leave the two halves unequal, and one half alone has a far worse inverse.
+        "hessian": _wide.terms(columns, columns),
         "gains": _wide.terms(len(_FRACTIONS)),
         # Where the last step began, and the Hessian's first diagonal. Each site passes on the same values.
         "passed_on": _wide.terms(2, columns),
@@ -47,13 +49,18 @@ def advance(
     task: wardround.Task,
     derivatives: Callable[[Floats], tuple[Floats, Floats]],
     along: Callable[[Floats, Floats], Callable[[float], float]],
+    *,
+    began_at_zero: bool = False,
 ) -> None:
-    """One site's round. `along(start, step)` gives the log-likelihood at any fraction of that step."""
+    """One site's round. `along(start, step)` gives the log-likelihood at any fraction of that step.
+
+    With `began_at_zero`, the first diagonal is taken there, even if this study continues another's fit.
+    """
     start = beta = task.weights["beta"]
     totals = Totals.of(task.pooled, names_in(task.weights)) if task.pooled else None
     if totals:
         start, beta = totals.next_move(beta)
-    score, hessian = derivatives(beta)
+    score, hessian = (to_floats(it, missing=0.0) for it in derivatives(beta))
     if "gains" in task.sums:
         gains = np.zeros(len(_FRACTIONS))
         if (beta != start).any():
@@ -65,10 +72,15 @@ def advance(
             score, hessian = (
                 np.nan_to_num(it).clip(-_wide.LARGEST, _wide.LARGEST) for it in (score, hessian)
             )
-        first_diagonal = totals.first_diagonal if totals else hessian.diagonal()
+        if totals:
+            first_diagonal = totals.first_diagonal
+        elif began_at_zero and beta.any():
+            first_diagonal = derivatives(np.zeros_like(beta))[1].diagonal()
+        else:
+            first_diagonal = hessian.diagonal()
         task.add(
             score=_wide.split(score),
-            hessian=_wide.split(hessian[np.triu_indices(len(beta))]),
+            hessian=_wide.split(hessian),
             gains=_wide.split(gains),
             passed_on=_wide.split([start, first_diagonal]),
         )
@@ -101,9 +113,7 @@ class Totals:
             errors = pooled.sites * np.array([1e12 * 2.0**-72, 1e15 * 2.0**-72 if len(score) <= 128 else 1])
             zeros = np.zeros_like(score)
             return Totals(score, hessian, errors[0], errors[1], np.zeros(1), zeros, zeros, names, False)
-        score, gains = _wide.joined(pooled["score"]), _wide.joined(pooled["gains"])
-        hessian, upper = np.zeros((len(score), len(score))), np.triu_indices(len(score))
-        hessian[upper] = hessian.T[upper] = _wide.joined(pooled["hessian"])
+        score, hessian, gains = (_wide.joined(pooled[name]) for name in ("score", "hessian", "gains"))
         start, diagonal = _wide.joined(pooled["passed_on"]) / _contributors.count(pooled)
         error = pooled.sites * _wide.RESOLUTION
         return Totals(score, hessian, error, error, gains, start, diagonal, names, True)

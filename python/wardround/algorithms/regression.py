@@ -41,6 +41,7 @@ def terms(columns: int | Iterable[str]) -> dict[str, Any]:
         "max_abs_update": {"default": 1, "beta": _newton.LONGEST_STEP},
         "max_samples": 1,
         "clip_norm": "none",
+        "optimizer": {},
         "sums": _newton.sums(count),
     } | ({"settings": settings} if settings else {})
 
@@ -60,6 +61,7 @@ def cox(
     ends = _columns.beside(times, inputs, allows_times=True)
     if not np.isfinite(ends).all():
         raise ValueError("pass a finite time for each record; fill in or drop what is missing")
+    _columns.check_order(times, events)
     _train(inputs, functools.partial(_Cox, ends, _columns.outcomes(events, inputs), ties), len(ends))
 
 
@@ -77,16 +79,8 @@ def newton(
     def along(start: Floats, step: Floats) -> Callable[[float], float]:
         return lambda fraction: log_likelihood(start + fraction * step) if log_likelihood else 0.0
 
-    def checked(beta: Floats) -> tuple[Floats, Floats]:
-        score, hessian = derivatives(beta)
-        # Finite differences and float32 leave a Hessian slightly unsymmetric.
-        sizes = np.sqrt(np.abs((matrix := np.asarray(hessian)).diagonal()))
-        if (np.abs(matrix - matrix.T) > 1e-3 * np.outer(sizes, sizes) + 1e-3 * np.abs(matrix)).any():
-            raise ValueError("the matrix from `derivatives` is not symmetric; return the negative Hessian")
-        return score, hessian
-
     for task in wardround.connect(samples=samples):
-        _newton.advance(task, checked, along)
+        _newton.advance(task, derivatives, along)
 
 
 def result(model: wardround.Weights, pooled: wardround.Pooled) -> Fit:
@@ -113,6 +107,13 @@ def result(model: wardround.Weights, pooled: wardround.Pooled) -> Fit:
             f"the fit has not converged: its next step is {np.abs(step / errors).max():.2g} standard errors. "
             "Give the study more rounds, and check that no column predicts the outcome perfectly"
         )
+    # Finite differences and float32 leave a true Hessian far more symmetric than this.
+    sizes = np.sqrt(np.abs(totals.hessian.diagonal()))
+    if (np.abs(totals.hessian - totals.hessian.T) > 0.1 * np.outer(sizes, sizes)).any():
+        raise ValueError(
+            "the sites' matrix is not symmetric, so its inverse is no covariance. Have `derivatives` return "
+            "the negative Hessian, with shorter steps if it takes finite differences"
+        )
     return Fit(model["beta"] + step, errors, (covariance + covariance.T) / 2, pooled.sites)
 
 
@@ -120,7 +121,7 @@ def _train(inputs: Any, model_of: Callable[[Floats], _Logistic | _Cox], samples:
     model = None
     for task in wardround.connect(samples=samples):
         model = model or model_of(_columns.in_signed_order(inputs, task, len(task.weights["beta"])))
-        _newton.advance(task, model.derivatives, model.along)
+        _newton.advance(task, model.derivatives, model.along, began_at_zero=True)
 
 
 class _Logistic:

@@ -41,6 +41,7 @@ def terms(columns: Mapping[str, Mapping[str, Any]]) -> dict[str, Any]:
         "max_abs_update": {"default": 1, "digits": _BASE, "found": 1},
         "max_samples": 1,
         "clip_norm": "none",
+        "optimizer": {},
         "settings": {"columns": dict(columns)},
         "sums": {
             "counts": {"shape": [count, 2], "limit": 1e12},

@@ -66,6 +66,7 @@ def terms(
         "max_rounds": 4 * rounds,
         "max_samples": 1,
         "clip_norm": "none",
+        "optimizer": {},
         "settings": {
             "learning_rate": learning_rate,
             "reg_lambda": reg_lambda,
