@@ -363,6 +363,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 
 Independent tests of commit `93843a8` found most of these. Some came with the fix for another, and were in no release.
 
+- [A FLARE script was started after the last round, and overwrote its own results](bug-flare-starts-once-more.md)
 - [A FLARE site that only scores never had a figure](bug-flare-scoring-site.md)
 - [A Flower client with batch normalization withdrew from every round](bug-numbered-counter.md)
 - [A FLARE site without `val_loss` pooled its `loss` with the others' `val_loss`](bug-flare-mixes-losses.md)
@@ -371,10 +372,12 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A backup could be replaced by a worse one](bug-backup-gets-worse.md)
 - [A bit that flips in a node's memory could change a round's metrics](bug-unchecked-flips.md)
 - [A blurred AUROC was far outside its stated error, and reached targets falsely](bug-blurred-areas.md)
+- [A continued regression gave a fit for a column that predicts the outcome perfectly](bug-continued-separation.md)
 - [A crash could leave a stale tail beside a snapshot](bug-stale-tail-beside-a-snapshot.md)
 - [A cut-off node told agents that a running study had ended](bug-stale-end-of-study.md)
 - [A damaged line break brought back a budget's higher limit](bug-budget-drops-its-last-line.md)
 - [A deleted version stayed on the disks, or was still served](bug-deleted-version-stays.md)
+- [A dictionary's columns were matched by position, though their indexes differed](bug-columns-in-other-orders.md)
 - [A fall of the cap on weights could show one site's update beside the last version](bug-cap-shows-a-site.md)
 - [A flood's last requests were not counted if their node stopped](bug-refusals-lost-at-a-stop.md)
 - [A folder that was migrated from stale reports could become the cluster](bug-lone-migrated-folder.md)
@@ -405,6 +408,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A rule for deleting took versions that the root wanted](bug-rule-deletes-wanted-versions.md)
 - [A safeguard typed below `[settings]` was signed and had no effect](bug-key-below-settings.md)
 - [A second alliance's admission replaced a kit's root key](bug-accept-replaces-the-root.md)
+- [A service that waited for a withdrawn study fed its records into another](bug-restart-takes-another-study.md)
 - [A setting could erase `ACCEPTED RISK` from the screen](bug-setting-erases-the-terms.md)
 - [A shown site that only scores withdrew from every round](bug-scoring-site-withdraws.md)
 - [A silent archive held a backup for three minutes a version](bug-silent-archive-holds-a-backup.md)
@@ -429,6 +433,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A sum that one site alone moved was opened, if it moved only integers](bug-lone-integer-mover.md)
 - [A tie with one frozen or local name stopped the learning](bug-tie-across-kinds.md)
 - [A torn line in the kit's list of state folders swallowed the next one](bug-torn-list-of-state-folders.md)
+- [A trainer's own random generator gave every patient the same numbers](bug-patients-share-random-numbers.md)
 - [A void permission to delete came back when the study stopped again](bug-void-deletion-returns.md)
 - [A waiver exposed its sites in one more step than it had said](bug-waiver-outlasts-its-steps.md)
 - [A waiver for one revoked newcomer showed another site's update](bug-waiver-keeps-a-cap.md)
@@ -458,13 +463,13 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [An exported folder loaded rounded, or not at all](bug-exported-folders.md)
 - [An idle site had every retry aborted, and `status` named no way on](bug-idle-wait-unexplained.md)
 - [An operator's act made a version that no node had](bug-version-that-nobody-has.md)
+- [An optimizer among a study's common keys spoiled a forest](bug-optimizer-reaches-a-forest.md)
 - [An unchanged study of release 0.2.0 could be neither started nor amended](bug-old-first-model-refused.md)
 - [An update in half precision could be read from one sum](bug-update-on-its-own-grid.md)
 - [Another learning rate between two sums on one model showed the clipped site's update](bug-other-training-shows-the-clipped.md)
 - [Approvals were matched by the shape of their names](bug-approvals-by-name.md)
 - [Approving a series ended the approval of another study](bug-series-ends-another-approval.md)
 - [Approving the series `covid` ended the approvals that release 0.4.0 stored for `covid-19` and `covid-20`](bug-old-studies-look-like-runs.md)
-- [Blurring saved negative running variances](bug-blurred-variance.md)
 - [Changed samples, or idle sites, left one site's update as the difference of two sums](bug-terms-differ.md)
 - [Cox regression diverged on a strong risk factor](bug-newton-overshoots.md)
 - [Damaged frozen tensors reached a restarted trainer](bug-damaged-frozen-part.md)
@@ -477,7 +482,6 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [Finished studies stayed in every snapshot, and slowed the later ones](bug-finished-studies-fill-snapshots.md)
 - [Flower's lists became one number, and a function's privacy mod ran](bug-flower-lists-and-mods.md)
 - [Forests had wrong leaves, lost columns and no gains](bug-forest-accuracy.md)
-- [Four unusual inputs were misread](bug-small-faults-of-the-clients.md)
 - [Frozen tensors were stored again and again](bug-frozen-tensors-stored-again.md)
 - [Going back across an upgrade showed one site's update](bug-old-sums-unweighed.md)
 - [Going back lost the bound on outliers](bug-restore-loses-clipping.md)
@@ -507,6 +511,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [SCAFFOLD stopped after a restore, and once it had converged](bug-scaffold-stops.md)
 - [SCAFFOLD with `sharded=True` spoiled its first version](bug-scaffold-with-shards.md)
 - [SCAFFOLD's ranks overwrote the control that was counted](bug-scaffold-ranks-overwrite.md)
+- [SCAFFOLD's restart threw a converged model off if other sites missed a round](bug-scaffold-restart-with-absences.md)
 - [Setting a limit on a full disk damaged the budget](bug-full-disk-damages-a-budget.md)
 - [Several commands said what was not so, or panicked on a full disk](bug-commands-say-untruths.md)
 - [Shown sites undercut a hospital's `least_quorum`](bug-shown-sites-undercut-the-quorum.md)
@@ -526,6 +531,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [The trainer in R reported a false AUROC for labels of 0 and 1](bug-r-labels.md)
 - [Three rules for a failed write, and none for quotas or inodes](bug-three-rules-for-a-failed-write.md)
 - [Three small faults of a restore](bug-small-faults-of-a-restore.md)
+- [Two SCAFFOLD studies with one folder deleted each other's controls](bug-scaffold-shared-folder.md)
 - [Two agents of one hospital worked for one study, which then saved nothing](bug-two-agents-in-one-study.md)
 - [Two alerts fired for healthy studies, and the dashboard called a stalled one healthy](bug-monitors-mislead.md)
 - [Two clean restarts left farewells that waited for each other](bug-farewells-wait-for-each-other.md)
@@ -555,6 +561,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [`doctor` ran the trainer unconfined, and passed what the agent refuses](bug-doctor-misses.md)
 - [`doctor` told a renewed hospital that its membership had ended](bug-doctor-denies-a-renewal.md)
 - [`model get --like` wrote a PEFT network as its base](bug-like-a-base-without-adapters.md)
+- [`newton` refused a Hessian from finite differences, or did not converge with it](bug-finite-differences.md)
 - [`ssh` failed as a confined launcher](bug-ssh-as-a-launcher.md)
 - [`ssh` inside a confined launcher's script refused the system's included configuration files](bug-ssh-inside-a-script.md)
 - [`status` did not say that a node still ran the old release](bug-status-hides-an-old-node.md)
@@ -565,6 +572,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 
 [The README](../README.md#known-issues) sorts these by the harm that they do.
 
+- [A FLARE script's training loss counts as the model's loss until its first validation](bug-flare-loss-before-validation.md)
 - [A blurred loss can be further off than its stated error](bug-blurred-loss.md)
 - [A confined trainer keeps the network, its user's other rights and copies of the kit](bug-trainer-keeps-rights.md)
 - [A contested tensor names the honest site whose update differs](bug-contested-tensor.md)
@@ -579,6 +587,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A launcher that relays through pipes carries the unmasked update](bug-launchers-carry-updates.md)
 - [A lying coordinator can save a model that is not the mean](bug-false-mean.md)
 - [A member could add about 40 MB of audit lines a day](bug-member-fills-the-log.md)
+- [A metric's array that was broadcast by mistake counts as that many records](bug-arrays-taken-for-records.md)
 - [A missing site holds a round for a day, or a study of named sums for good](bug-required-site-missing.md)
 - [A named sum can show a single patient](bug-sums-show-patients.md)
 - [A needed holder that withholds its shares is not shut out](bug-unnamed-holders.md)
@@ -593,6 +602,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A restore with a fresh kit forgets the revocations and convictions after its backup](bug-restore-forgets-revocations.md)
 - [A retry in which another site is the idle one shows the nodes two sites' updates](bug-idle-sites-swap.md)
 - [A round can be lost for want of holders while a quorum is online](bug-too-few-holders.md)
+- [A running variance that the study does not name is blurred](bug-blurred-variance.md)
 - [A running variance whose mean is below zero is saved as zero](bug-variance-floor.md)
 - [A site that claims many records holds a round for ten boxes](bug-claimed-records-stretch.md)
 - [A site that is restored from a copy forgets what it has sent and spent](bug-restored-site-forgets.md)
@@ -604,6 +614,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A study stalls on a needed site whose few values cannot be blurred](bug-few-values-stall.md)
 - [A study that used up the inodes stopped every replica](bug-inodes-used-up.md)
 - [A sum that is only just balanced is still nearly its heaviest site's update](bug-heavy-site-shows.md)
+- [A target takes no notice of a scoring round or of going back, and settings lose their order](bug-small-faults-of-the-clients.md)
 - [A third sum under a waiver can leave two other sites' updates](bug-waiver-uncovers-two-others.md)
 - [A version can be the update of one site whose step dwarfs all the others](bug-large-update-shows.md)
 - [A version whose mistakes are all at one or two sites cannot be the best](bug-best-is-hidden.md)
@@ -652,3 +663,4 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [With one replica of three gone, another that loses power waits for an operator](bug-power-loss-with-one-gone.md)
 - [Without noise, a value that only one site moved shows in the sum, and so does an update that was rounded to a fine grid](bug-values-show-in-sum.md)
 - [Without noise, sums over different sets of sites can be subtracted](bug-sums-subtract.md)
+- [`model get --like` can write a folder that loads at random, if a module with its own head wraps the network](bug-like-a-wrapped-network.md)

@@ -1,4 +1,6 @@
-# Blurring saved negative running variances
+# A running variance that the study does not name is blurred
+
+**This bug is partly open.** Such a variance no longer falls below zero, but it can be off by up to its own size. Name it in `running_variances`.
 
 **Who found it.** An independent test of the clients (ZC12).
 
@@ -9,6 +11,6 @@
 **The fix.** In such a vector, a site narrows the noise of each element that it could take below zero. The noise still has a mean of zero.
 Sparing these vectors would have sent the signs of a trained scale without noise. Asking at signing would have stopped most Flower studies that `init` wrote, and not helped a running one.
 
-**The test** is `test_blurring_takes_no_possible_variance_below_zero` in [`test_batch_norm.py`](../python/tests/test_batch_norm.py).
+**The tests** are `test_blurring_takes_no_possible_variance_below_zero` and the next, which is expected to fail, in [`test_batch_norm.py`](../python/tests/test_batch_norm.py).
 
-**The cost.** An element that loses more than half its value in one step has less noise. A variance that `running_variances` does not name is still blurred, by up to its own size.
+**The cost.** An element that loses more than half its value in one step has less noise.

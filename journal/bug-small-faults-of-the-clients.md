@@ -1,12 +1,15 @@
-# Four unusual inputs were misread
+# A target takes no notice of a scoring round or of going back, and settings lose their order
+
+**These three faults are open,** and four others that were found with them are fixed.
 
 **Who found them.** An independent test of the clients (ZC11). None of the fixes costs anything.
 
 | How it showed | The fix | The test |
 |---|---|---|
-| `newton` mirrored the upper half of an unsymmetric matrix, so standard errors were 51% off | It refuses such a matrix | `test_a_matrix_that_is_not_symmetric_is_no_hessian` |
+| `newton` mirrored the upper half of an unsymmetric matrix, so standard errors were 51% off | `result` [refuses such a matrix](bug-finite-differences.md) | `test_a_matrix_that_is_not_symmetric_is_no_hessian` |
 | A metric `age/mean` replaced the mean of the feature `age` in an export | The export refuses, and names the column | `test_no_figure_is_exported_under_the_name_of_another` |
 | A tensor `wardround.sumsx` was taken for a named sum, and dropped | Signing refuses the name | `test_a_tensor_with_a_name_like_those_of_the_sums_is_not_dropped` |
 | Without an agent, a series' model was not found | It takes the first run's | `test_a_series_trains_alone_on_its_first_run` |
 
 We left three more as they are. The keys of `[settings]` arrive sorted, which the manual now says, since a TOML table has no order. A version that reached the target is still named after the study has gone back over it, which is true. A scoring round is not compared with the target, since the study ends with it anyway.
+A cure for either of the last two changes the rules of the ledger, and we have not tried one. Each of the three has an expected failure in [`test_open_clients.py`](../python/tests/test_open_clients.py).

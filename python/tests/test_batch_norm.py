@@ -11,6 +11,7 @@ import wardround.flower
 from alliance import SMALLEST_STUDY
 from batch_norm_site import Client
 from cluster import Cluster
+from known_issue import known_issue, promise
 from test_privacy import HOSPITAL, SHORT_ROUNDS
 
 SITES, ROUNDS = 3, 3
@@ -85,6 +86,14 @@ def test_blurring_takes_no_possible_variance_below_zero(scripted):
     saved = scripted.model(1)["bn/var"]
     assert saved.min() > 0
     assert saved.mean() == pytest.approx(0.04, abs=0.005)
+
+
+@known_issue("blurred-variance")
+def test_a_variance_that_the_study_does_not_name_is_not_blurred(scripted):
+    scripted.open('new["bn/var"] = 0.04 + 5e-4 * draw(256, site)')
+    if scripted.saves(1, LAYER, blur=["*"], max_abs_update={"default": 1, "bn/var": 1000}):
+        off = np.abs(scripted.model(1)["bn/var"] / 0.04 - 1).max()
+        promise(off < 0.1, f"a variance is {off:.0%} off")
 
 
 def test_a_running_mean_whose_name_says_nothing_is_asked_for_and_gets_the_plain_mean(scripted):
