@@ -500,6 +500,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [One study's lost newest version stopped every backup](bug-lost-version-stops-backups.md)
 - [Pooling shards rounded a mean, and one hospital's count showed](bug-shards-rounded-means.md)
 - [Ranks that disagreed were counted](bug-ranks-differ.md)
+- [Ranks that start inside a round hung if their loaders' workers asked `task.cancelled`](bug-workers-of-ranks-hang.md)
 - [Ranks that were started inside a round stopped at different batches](bug-ranks-inside-a-round.md)
 - [Refusals were logged under a study that they did not concern](bug-refusals-in-the-wrong-study.md)
 - [Renewed kits guarded nothing until the next audit line](bug-renewed-kits-guard-nothing.md)

@@ -385,6 +385,32 @@ def test_lasting_ranks_that_get_a_copy_of_the_task_for_each_epoch_are_told_to_st
         assert agent.receive()["kind"] == "update"
 
 
+def test_a_worker_that_such_a_rank_forks_does_not_ask_in_its_name(model, tmp_path):
+    script = f"""
+        import multiprocessing, os, time, torch.distributed as group
+
+        def join(rank):
+            group.init_process_group("gloo", "file://{tmp_path}/store", rank=rank, world_size=2)
+
+        def batch(task):
+            if group.get_rank() == 0:
+                if os.fork() == 0:
+                    os._exit(task.should_stop)
+                os.wait()
+            answer = task.should_stop
+            time.monotonic = lambda: 1e12
+            return answer
+
+        pools = [multiprocessing.get_context("fork").Pool(1, join, [rank]) for rank in (0, 1)]
+        for task in wardround.connect(samples=1):
+            assert [pool.apply(batch, [task]) for pool in pools * 2] == [False, False, True, True]
+            task.submit(task.weights)
+    """
+    with Agent.running(script) as agent:
+        agent.give(model, time_left=1000)
+        assert agent.receive()["kind"] == "update"
+
+
 def test_of_the_ranks_that_are_started_inside_a_round_only_the_first_may_add(model, tmp_path):
     script = f"""
         import multiprocessing, torch.distributed as group
