@@ -84,6 +84,14 @@ impl Sender {
         join_all(turns.map(|(turn, signing)| self.deliver(turn, signing, Body::Whole))).await.contains(&true)
     }
 
+    /// Like [`Self::deliver`], but it goes on to a replica if an aggregator does not take the upload, as an agent does.
+    pub async fn deliver_for_a_verdict(&self, turn: usize, signing: &Signing, body: Body) -> bool {
+        let nodes = &self.kit.nodes;
+        let replica = (turn..turn + nodes.len()).find(|it| nodes[it % nodes.len()].voter).unwrap_or(turn);
+        self.deliver(turn, signing, body).await
+            || replica != turn && self.deliver(replica, signing, body).await
+    }
+
     /// Offers an upload to the turn's node and sends its body, wanted or not. Says whether it was accepted.
     pub async fn deliver(&self, turn: usize, signing: &Signing, body: Body) -> bool {
         let (node, upload) = (self.node(turn), &signing.upload);

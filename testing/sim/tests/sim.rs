@@ -56,6 +56,23 @@ fn an_aggregator_whose_sum_is_false_is_named_and_no_site_is_asked() {
     assert!(lines("aborted").iter().map(|line| &line["round"]).eq([&barred["round"]]));
 }
 
+/// Each site picks another node, and the aggregator takes no upload that is so short.
+#[test]
+fn a_cheat_that_an_aggregator_sends_on_asks_a_replica() {
+    let scenario = r#"
+        name = "cheats_beside_an_aggregator"
+        seed = 1
+        study = { enrolled = 4, invited = 4, quorum = 4, rounds = 1, replicas = 3, aggregators = 1 }
+        declared = { median_training_s = 600.0 }
+        training = { median_s = 0.001 }
+        model.tensors = [{ name = "dense", shape = [1000], dist = "normal", scale = 1e-2 }]
+        garbage = [{ round = 1, kinds = ["spike"], count = 4 }]
+        expect = { saved_versions = 1, give_up_after_s = 300 }
+    "#;
+    let (_, record) = pass_text_and_read(scenario, "record.jsonl");
+    assert!(record.iter().any(|entry| entry["request"]["kind"] == "offer" && entry["node"] == 4));
+}
+
 #[test]
 fn a_study_survives_every_kind_of_fault() {
     let report = pass("every_fault.toml");

@@ -96,7 +96,7 @@ async fn signings(
 
 /// Says whether an upload was accepted.
 async fn act(actor: &Actor, sender: &Sender, deed: Deed, signings: &[Signing], turn: usize) -> bool {
-    let deliver = |body| sender.deliver(turn, &signings[0], body);
+    let deliver = |body| sender.deliver_for_a_verdict(turn, &signings[0], body);
     let Upload { round, site, .. } = signings[0].upload.body.clone();
     let kind = match deed {
         Deed::Garbage(kind) => kind,
