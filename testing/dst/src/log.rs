@@ -7,7 +7,7 @@ use wardround_ledger::{
     Applied, Backup, BootId, Command, Decision, Entry, Ledger, NodeId, Outcome, ProvenUpload, Round, Study,
     Verdict,
 };
-use wardround_protocol::{AbortReason, Line};
+use wardround_protocol::{AbortReason, Line, Refusal};
 
 use crate::Promise;
 use crate::check::judge_entry;
@@ -109,6 +109,10 @@ impl Env {
             _ => [None, None],
         };
         paths.into_iter().flatten().for_each(|path| self.coverage.reach(path));
+        if matches!(&applied.outcome, Outcome::Judged(it) if it.contains(&Verdict::Refused(Refusal::Revoked)))
+        {
+            self.coverage.reach("log: a batch had a revoked site");
+        }
         self.tell(|| format!("log: {:.90} -> {:?}", describe(command.clone()), applied.outcome));
         applied.lines.iter().for_each(|text| self.append_to_audit(text));
         let lines = &self.history.lines[self.history.lines.len() - applied.lines.len()..];

@@ -72,6 +72,8 @@ pub enum Script {
     SlowBatch,
     /// The same, but the other nodes are frozen at first, and the first report that they ask for afterwards is slow.
     SlowBatchAfterAPause,
+    /// A site is revoked after a node has put its upload into a batch, and before the log has judged that batch.
+    RevokedInABatch,
     /// As a follower of five proposes a batch, it and another lose their links to the leader.
     CutOffBatch,
     /// A follower of three loses that link as it proposes a round's last batch. No entry follows that it could miss.
@@ -244,6 +246,7 @@ impl Script {
             Self::LostSealedBatch
             | Self::LostShares
             | Self::RevokedAfterOpening
+            | Self::RevokedInABatch
             | Self::CrashInAReplacement => plan,
         }
     }
@@ -257,6 +260,7 @@ impl Env {
             Some(Script::LostSealedBatch) => self.lose_a_sealed_batch(aftermath),
             Some(Script::LostShares) => self.lose_shares(aftermath),
             Some(Script::RevokedAfterOpening) => self.revoke_after_opening(aftermath),
+            Some(Script::RevokedInABatch) => self.revoke_a_site_of_the_held_batch(aftermath),
             Some(Script::CrashInAReplacement) => self.crash_in_a_replacement(aftermath),
             Some(Script::UnknownNewcomer) => self.lose_power_and_an_address(aftermath),
             Some(Script::UnstoredAddresses) => self.crash_without_the_new_addresses(aftermath),

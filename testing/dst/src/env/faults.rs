@@ -16,6 +16,8 @@ pub struct Ambushes {
     /// No other proposal is held before this, so that the cluster can answer the last fault.
     pub next_at: Ms,
     pub waiting_upload: Option<WaitingUpload>,
+    /// The site that a script revokes while its batch is held, and the time until which its polls do not tell it so.
+    pub site_to_revoke: Option<(usize, Ms)>,
 }
 
 /// The upload that waits, whole, at one node. Its site can no longer reach that node with it.

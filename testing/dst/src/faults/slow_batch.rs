@@ -3,6 +3,7 @@
 use wardround_ledger::{Command, NodeId};
 use wardround_protocol::Event;
 
+use super::Aftermath;
 use crate::Script;
 use crate::env::faults::WaitingUpload;
 use crate::env::{Env, Ms, Party, TICK};
@@ -11,6 +12,8 @@ const BATCH_DELAY: Ms = 9_000;
 const CUT_OFF: Ms = 30_000;
 /// Time for a site to try both nodes that are cut off, and for a third to see that it need not wait.
 const PROMPT_MOVE: Ms = 10_000;
+/// Time for the operator's order to be logged.
+const REVOCATION: Ms = 1_500;
 const PAUSE: Ms = 3_000;
 /// Too short for a node to be passed over.
 const HICCUP: Ms = 700;
@@ -32,6 +35,10 @@ impl Env {
     pub(crate) fn hold_a_batch(&mut self, node: NodeId, command: &Command) -> Option<Ms> {
         let Command::Batch(batch) = command else { return None };
         let site = self.cast.number_of(batch.uploads.first()?.site())?;
+        if self.plan.script == Some(Script::RevokedInABatch) {
+            self.ambushes.site_to_revoke = Some((site, self.now + 2 * REVOCATION));
+            return Some(REVOCATION);
+        }
         let leader = self.leader()?;
         let is_due = match self.plan.script? {
             Script::CutOffBatch => node != leader,
@@ -63,6 +70,15 @@ impl Env {
             }
         }
         Some(BATCH_DELAY)
+    }
+
+    pub(crate) fn revoke_a_site_of_the_held_batch(&mut self, aftermath: &mut Aftermath) -> Option<()> {
+        self.revoke(self.ambushes.site_to_revoke?.0, aftermath).then_some(())
+    }
+
+    /// An agent that learns of its revocation from a poll hangs up, and would never see its upload's verdict.
+    pub(crate) fn keeps_the_revocation_from(&self, site: usize) -> bool {
+        self.ambushes.site_to_revoke.is_some_and(|(revoked, until)| revoked == site && self.now < until)
     }
 
     /// As the other nodes wake, the one with the upload is slow to give its next report.

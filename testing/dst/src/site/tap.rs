@@ -32,7 +32,12 @@ pub struct Tap {
 
 impl Link for Tap {
     async fn poll(&self, poll: &Poll, on_heartbeat: impl Fn() + Send + Sync) -> Result<SiteEvents, Error> {
-        let mut site_events = self.node.poll_with_heartbeats(poll, on_heartbeat).await?;
+        let answer = self.node.poll_with_heartbeats(poll, &on_heartbeat).await;
+        while answer.is_err() && env::with(|env| env.keeps_the_revocation_from(self.site)) {
+            on_heartbeat();
+            sleep(Duration::from_millis(TICK)).await;
+        }
+        let mut site_events = answer?;
         about(self.study, |env| {
             // The sites of a large study stay with the followers, and every simulated study is small.
             site_events.leader.take_if(|_| env.awaits_a_slow_batch() || env.plan.seed.is_multiple_of(3));

@@ -164,6 +164,11 @@ fn an_ambush_shows_that_the_log_takes_a_nodes_word_for_a_batch() {
 }
 
 #[test]
+fn a_refusal_inside_a_batch_that_the_site_is_not_told_of_is_missed() {
+    assert_script_breaks(Script::RevokedInABatch, Bug::BatchRefusalNotTold, &[Promise::Verdicts]);
+}
+
+#[test]
 fn an_upload_accepted_twice_breaks_counting() {
     assert_caught(Bug::DuplicateCounted, Promise::Counting);
 }

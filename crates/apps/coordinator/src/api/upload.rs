@@ -111,6 +111,9 @@ pub async fn receive(
         Verdict::Accepted { .. } => {
             call.judge(|ledger| ledger.admit_again(&slot.upload.body, call.log.now())).await?
         }
+        Verdict::Refused(Refusal::Revoked) if is_planted(Bug::BatchRefusalNotTold) => {
+            return Err(offer_again());
+        }
         Verdict::Refused(reason) => {
             if call.is_at_an_aggregator() {
                 intake.turn_away(&slot);
