@@ -62,7 +62,7 @@ Where going on could lose or reveal something, the system now waits.
 | [A site's disk hangs](bug-slow-site-disk.md) | One round waits for it as for a hung trainer |
 | [A trainer hangs at every start](bug-slow-trainer-start.md) | It is tried less and less often, and in the end once an hour |
 | [A node fails](bug-punctual-site-left-out.md) in a round that has late sites | That round waits up to 74 s longer with a box of ten minutes, or 148 s if failures keep coming |
-| [A site drops out of a small study's round](bug-small-committee.md) and stays away | The next set-up takes up to a second longer |
+| [A site drops out of a small study's round](bug-small-committee.md) and stays away | The next set-up takes up to a second longer, or [three if the committee needs it](bug-dropouts-miss-the-committee.md) |
 | [A transfer between nodes takes over 30 s](bug-slow-links.md) | It is also made to one more peer |
 | [A replica is on the wrong data folder](bug-wrong-folder.md), or [two of three have lost their logs](bug-missing-logs-follow-a-laggard.md) | They stay out until an operator acts |
 | [A site whose receipt was voided](bug-receipt-displaced.md) stays online and does not send again | The round waits for it as for an upload that has begun |

@@ -34,7 +34,7 @@ In each, one founder had no log yet when another lost power. The first then look
 We played each scenario twelve times. `waiting_uploads` never sent an upload again. `cold_restarts` lost a round in three runs, at loads of about 380 and more.
 We read two of them. The last round's dropouts needed up to 1.3 s to hear their invitation, and the leader waits one second for their keys. That left 13 holders of 16, and six of those then dropped out.
 
-We built a wait of three seconds, for when only the dropouts' keys let the committee survive as many dropouts again. It lost no round in six runs, but the load had fallen to about 100, where the old code lost none either. It would add up to two seconds after a dropout in a small study. We did not adopt it without better evidence.
+We built a wait of three seconds, for when only the dropouts' keys let the committee survive as many dropouts again. It lost no round in six runs, but the load had fallen to about 100, where the old code lost none either. It would add up to two seconds after a dropout in a small study. We did not adopt it until we had [better evidence](bug-dropouts-miss-the-committee.md).
 
 ## Stricter checks
 

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use wardround_identity::Name;
 use wardround_protocol::{AbortReason, Work};
+use wardround_secagg::threshold;
 
 use super::context::SchedulerContext;
 use crate::{Decision, Round};
@@ -42,7 +43,7 @@ impl SchedulerContext<'_> {
         let waits = if answers.done >= round.wanted_holders {
             answers.unheard > 0 && !self.is_round_as_old_as(self.waits.spread_of_holders)
         } else {
-            self.awaits_unheard(round, &answers, self.waits.keys) || self.awaits_dropouts(round)
+            self.awaits_unheard(round, &answers, self.waits.keys) || self.awaits_dropouts(round, &answers)
         };
         (!waits).then_some(Decision::FormCommittee)
     }
@@ -76,17 +77,21 @@ impl SchedulerContext<'_> {
     }
 
     /// Whether to give the last round's dropouts a moment to reconnect and send their keys. A committee of the few others
-    /// could not survive as many dropouts again.
-    fn awaits_dropouts(&self, round: &Round) -> bool {
+    /// could not survive as many dropouts again. Where only their keys would let it, they get the time to reach another node.
+    fn awaits_dropouts(&self, round: &Round, answers: &Answers) -> bool {
         let (dropouts, next_round) = self.dropouts;
         let owes_keys = |site: &Name| {
             round.invited.contains(site)
                 && !round.answered.contains(site)
                 && self.presence(round, site).is_some()
         };
-        *next_round == round.number()
-            && dropouts.iter().any(owes_keys)
-            && !self.is_round_as_old_as(self.timing.suspicion())
+        let missing = dropouts.iter().filter(|site| owes_keys(site)).count();
+        let survives = |holders: usize| {
+            holders >= threshold(holders as u32, round.colluders()) as usize + dropouts.len()
+        };
+        let are_needed = !survives(answers.done) && survives(answers.done + missing);
+        let wait = if are_needed { self.waits.site_failover } else { self.timing.suspicion() };
+        *next_round == round.number() && missing > 0 && !self.is_round_as_old_as(wait)
     }
 
     fn give_up(&self, round: &Round, answers: &Answers, reason: AbortReason) -> Option<Decision> {

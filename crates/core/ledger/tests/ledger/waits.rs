@@ -80,6 +80,20 @@ fn the_committee_gives_the_last_rounds_dropouts_a_second_to_reconnect() {
     assert_eq!(leader.next(rig.send_keys(0..QUORUM)), (1_000, Decision::FormCommittee));
 }
 
+/// Five holders survive one dropout, and it takes seven to survive two.
+#[test]
+fn dropouts_get_three_seconds_if_only_their_keys_let_the_committee_survive_as_many_again() {
+    for (dropouts, wait_ms) in [(1, 1_000), (2, 3_000)] {
+        let others = 0..INVITED - dropouts;
+        let (mut rig, mut leader) = (Rig::at(Stage::Upload), Leader::new(others.clone()));
+        rig.accept(others.clone());
+        assert_eq!(leader.next(&rig).1, Decision::Close);
+        rig.play_until(Stage::Ended);
+        rig.play_until(Stage::Keys);
+        assert_eq!(leader.next(rig.send_keys(others)), (wait_ms, Decision::FormCommittee));
+    }
+}
+
 #[test]
 fn a_dropout_that_is_online_again_gets_as_long_for_its_keys() {
     let (mut rig, mut leader) = (Rig::at(Stage::Upload), Leader::new(0..INVITED));
