@@ -18,7 +18,7 @@ We had rejected a refusal of equal tensors, because PyTorch's `TransformerEncode
 - We tried the question on constant tensors too, with 14 new networks from PyTorch and Transformers, each copied so that it had no note. It found no further network with a tie: the three that tie a constant (BERT, RoBERTa and ALBERT) also tie an embedding, and are asked already. But it refused six of the nine networks without ties, which were all that have a layer of normalization.
 
 **Why the rest cannot be fixed.** Two tensors of zeros are the same bytes whether they are tied or not, so signing cannot tell. Nor can a site, since a tie and a target network hand in the same arrays, and the right update leaves the difference out for one and keeps it for the other. Any rule is thus wrong for one of them, or refuses both.
-A slice or a transpose is also missed if its first row or column has under eight values, or hardly varies.
+A slice or a transpose is also missed if its first row or column has under eight values, or hardly varies. So is a slice of which only one side is frozen or local.
 Have `wardround.save_model` write the first model from the tied network's own `state_dict`, which notes its plain ties.
 
 **The tests.** The expected failure is in [`test_open_steps.py`](../python/tests/test_open_steps.py). The fix has `equal_tensors_need_an_answer_on_their_tie_if_the_study_would_drive_them_apart` and the next test in [`first_model.rs`](../crates/core/protocol/tests/first_model.rs), and the tests with noise in [`test_ties.py`](../python/tests/test_ties.py).

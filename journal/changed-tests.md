@@ -1689,9 +1689,10 @@ A second reader also read `870f4aea..d39c4bd6`.
 | `test_one_flare_sites_training_loss_is_not_pooled_with_the_others_validation` | Stricter, and rightly no longer an expected failure. Two of three sites still validate in the mixed case, though the one that does not is now the last instead of the first. The loss must now be withheld, where one above 0.6 also passed. Two new cases demand the right loss if no site or every site validates. |
 | `test_named_sums_do_not_make_the_same_values_another_model` | **Changed workload.** A start that it used to accept must now be refused until the study names its sites. That is justified, since a site that enrolled later would be all that the two totals differ in. |
 
-These two were replaced with the last fixes of the Python package.
+These were replaced with the last fixes of the Python package.
 
 | Test | The change |
 |---|---|
 | `test_a_matrix_that_is_not_symmetric_is_no_hessian` | It has the same two matrices, but runs on real nodes and expects the refusal from `result`. A site's own check [refused honest matrices](bug-finite-differences.md). The accepted matrix must now also give the right fit. |
 | `test_each_round_of_a_flare_script_has_a_new_process…` | It demanded a fourth start after three rounds, [which was the bug](bug-flare-starts-once-more.md). It now demands exactly three, and that the first loads before it asks. |
+| `equal_tensors_need_an_answer_on_their_tie…` | It demanded that one of two equal tensors can be frozen without a question, [which was the bug](bug-split-tie-without-a-note.md). That now takes `tied = {}`, and freezing both still takes nothing. |

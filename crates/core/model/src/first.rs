@@ -81,8 +81,11 @@ impl Base {
     }
 
     /// Two tensors of this view that are equal, but are not noted as a copy and its source. Constants do not count, since
-    /// many layers start as the same one.
-    pub fn possible_tie(&self) -> Result<Option<[String; 2]>, BaseError> {
+    /// many layers start as the same one. `matters` compares the two tensors' kinds.
+    pub fn possible_tie(
+        &self,
+        matters: impl Fn(&Tensor, &Tensor) -> bool,
+    ) -> Result<Option<[String; 2]>, BaseError> {
         let mut alike = BTreeMap::<_, Vec<_>>::new();
         for (tensor, range) in self.tensors().filter(|(it, _)| it.dtype.is_float() && it.copy_of.is_none()) {
             alike.entry((&tensor.shape, tensor.dtype.size())).or_default().push((tensor, range));
@@ -96,8 +99,11 @@ impl Base {
                     let first = first.get_or_insert_with(|| piece[..tensor.dtype.size()].to_vec());
                     varies = varies || piece.chunks(first.len()).any(|value| value != first);
                 })?;
-                if varies && let Some(source) = by_hash.insert(*hasher.finalize().as_bytes(), &tensor.name) {
-                    return Ok(Some([tensor.name.clone(), source.clone()]));
+                if varies
+                    && let Some(source) = by_hash.insert(*hasher.finalize().as_bytes(), tensor)
+                    && matters(tensor, source)
+                {
+                    return Ok(Some([tensor.name.clone(), source.name.clone()]));
                 }
             }
         }

@@ -25,8 +25,11 @@ struct Sums {
 
 impl Base {
     /// A tensor of this view that starts with a run of another's values, and that other. Tensors of the same shape that
-    /// start alike do not count, since [`Self::possible_tie`] compares those in full.
-    pub fn possible_overlap(&self) -> io::Result<Option<[String; 2]>> {
+    /// start alike do not count, since [`Self::possible_tie`] compares those in full. `matters` is as it is there.
+    pub fn possible_overlap(
+        &self,
+        matters: impl Fn(&Tensor, &Tensor) -> bool,
+    ) -> io::Result<Option<[String; 2]>> {
         let tensors =
             Vec::from_iter(self.tensors().filter(|(it, _)| it.dtype.is_float() && it.copy_of.is_none()));
         let (mut starts, mut filter) = (HashMap::<_, Vec<_>>::new(), vec![false; 1 << FILTER_BITS]);
@@ -44,6 +47,7 @@ impl Base {
             let (size, mut held, mut found) = (source.dtype.size(), Vec::new(), None);
             let is_other = |&&(it, stride): &&(&Tensor, usize)| {
                 it.name != source.name
+                    && matters(it, source)
                     && it.elements() <= source.elements()
                     && (stride > 1 || it.shape != source.shape)
             };
@@ -61,6 +65,7 @@ impl Base {
             if self.start_of(source, range.start, 1)?.is_some()
                 && let Some((other, in_order)) = by_values.insert(sums.in_any_order, (source, sums.in_order))
                 && in_order != sums.in_order
+                && matters(other, source)
             {
                 return Ok(Some([source.name.clone(), other.name.clone()]));
             }

@@ -213,7 +213,13 @@ fn equal_tensors_need_an_answer_on_their_tie_if_the_study_would_drive_them_apart
         assert_eq!(sign(format!("tied = {{}}\n{table}")).unwrap().bytes(), given.bytes());
         let noted = sign(format!("tied = {{ 'b.weight' = 'a.weight' }}\n{table}")).unwrap();
         assert!(String::from_utf8_lossy(noted.bytes()).contains(r#"{\"b.weight\":\"a.weight\"}"#));
-        assert!(sign(format!("frozen = ['b.*']\n{table}")).is_ok());
+        assert!(sign(format!("tied = {{}}\nfrozen = ['b.*']\n{table}")).is_ok());
+        assert!(sign(format!("frozen = ['*.weight']\n{table}")).is_ok());
+    }
+    for key in ["frozen", "local", "trainable"] {
+        assert!(sign(format!("{key} = ['b.*']")).unwrap_err().contains("match only one of them"));
+        assert!(sign(format!("{key} = ['b.*']\ntied = {{ 'b.weight' = 'a.weight' }}")).is_err());
+        assert!(sign(format!("{key} = ['*.weight']")).is_ok());
     }
     assert!(sign("tied = { 'b.weight' = 'c' }".into()).unwrap_err().contains("in tied"));
     assert!(sign("tied = { 'b.weight' = 'a.bias' }".into()).unwrap_err().contains("their values differ"));
@@ -237,11 +243,13 @@ fn a_transpose_or_a_slice_needs_an_answer_too() {
         (matrix("a", 9, 9, |row, column| 18 * row + 2 * column), false),
         (matrix("a", 9, 9, |_, _| 0), false),
     ] {
+        let has_equal_size = other.0.elements() == SIDE * SIDE;
         let model = Model::from_tensors([other, matrix("w", SIDE, SIDE, |row, column| row * SIDE + column)]);
         fs::write(folder.path().join("parts"), model.unwrap().bytes()).unwrap();
         let sign = |keys| first_model(folder.path(), "parts", keys);
         let question = sign("[optimizer]\nlearning_rate = 3.0").err();
         assert_eq!(question.map(|it| it.contains("a transpose or a slice")), is_tied.then_some(true));
+        assert!(!has_equal_size || sign("frozen = ['a']").unwrap_err().contains("match only one of them"));
         assert!(sign("").is_ok() && sign("tied = {}\n[optimizer]\nlearning_rate = 3.0").is_ok());
     }
 }

@@ -1,6 +1,8 @@
 //! The keys of `study.toml` that choose which tensors are averaged: `trainable`, `frozen` and `local`.
 
-use wardround_model::{BadSums, Base, BaseError, ModelError, TensorTerms, is_pooled};
+use std::collections::{BTreeMap, BTreeSet};
+
+use wardround_model::{BadSums, Base, BaseError, ModelError, Tensor, TensorTerms, is_pooled};
 use wardround_privacy::Unit;
 
 use super::{Definition, StudyFile};
@@ -65,6 +67,12 @@ pub enum BadTensors {
     )]
     PossibleOverlap { part: String, whole: String },
     #[error(
+        "`{0}` and `{1}` have the same values in the first model, but trainable, frozen or local match only one of them. If \
+         the trainer ties the two, one would overwrite the other in each round, so match both. If not, name the model's other \
+         ties as in `tied = {{ copy = \"source\" }}`, or write `tied = {{}}` if there are none"
+    )]
+    PossibleSplitTie(String, String),
+    #[error(
         "the tensors {0:?} count the batches of batch normalization. An integer tensor stays fixed unless it has a limit of \
          its own, so every site that trains would withdraw. Give each a limit, as in \
          `max_abs_update = {{ default = 1.0, {first:?} = 1e6 }}`, or freeze it",
@@ -89,12 +97,15 @@ impl StudyFile {
         let has_clipped_noise = charter.privacy.is_some_and(|privacy| privacy.unit == Unit::Hospital);
         if self.tied.is_none() && (charter.needs_noted_ties() || has_clipped_noise) {
             // One answer settles both questions, and only this one asks for both.
-            if let Some([part, whole]) = averaged.possible_overlap().map_err(BaseError::from)? {
+            if let Some([part, whole]) = averaged.possible_overlap(|_, _| true).map_err(BaseError::from)? {
                 return Err(BadTensors::PossibleOverlap { part, whole });
             }
-            if let Some([copy, source_name]) = averaged.possible_tie()? {
+            if let Some([copy, source_name]) = averaged.possible_tie(|_, _| true)? {
                 return Err(BadTensors::PossibleTie { copy, source_name });
             }
+        }
+        if self.tied.is_none() && self.trains() {
+            check_no_tie_is_split(first_model, &charter.tensors)?;
         }
         let names_variances = self.running_variances.as_ref().is_some_and(|names| !names.is_empty());
         let lacks_means =
@@ -155,4 +166,22 @@ impl StudyFile {
             if self.leaves_statistics_unnoted { terms.reorder(model)? } else { terms.arrange_file(model)? };
         Ok((terms, model))
     }
+}
+
+/// Looks for a copy or a transpose of a tensor of another kind. Only tensors of equal size are read, so a large frozen base
+/// beside small adapters is not.
+fn check_no_tie_is_split(model: &Base, terms: &TensorTerms) -> Result<(), BadTensors> {
+    let differ = |one: &Tensor, other: &Tensor| terms.kind_of(one) != terms.kind_of(other);
+    let (mut first_of_size, mut shared_sizes) = (BTreeMap::new(), BTreeSet::new());
+    for tensor in model.layout().tensors().iter().filter(|it| !is_pooled(&it.name)) {
+        if differ(tensor, first_of_size.entry(tensor.elements()).or_insert(tensor)) {
+            shared_sizes.insert(tensor.elements());
+        }
+    }
+    let alike = model.clone().only(|it| shared_sizes.contains(&it.elements()) && !is_pooled(&it.name));
+    let found = match alike.possible_tie(differ)? {
+        None => alike.possible_overlap(differ).map_err(BaseError::from)?,
+        found => found,
+    };
+    found.map_or(Ok(()), |[one, other]| Err(BadTensors::PossibleSplitTie(one, other)))
 }
