@@ -426,12 +426,14 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A small site's only record was logged exactly](bug-lone-record.md)
 - [A step of zeros made the retry rule forget the sums on a model](bug-step-of-zeros.md)
 - [A study could start outside its signed time box](bug-start-outside-the-time-box.md)
+- [A study that continued a forest could give its columns another order](bug-continued-columns.md)
 - [A study that continued another's named sums gave one site's part](bug-sums-of-two-studies.md)
 - [A study that the backup lacked opened a second sum with no waiver](bug-restarted-study-no-waiver.md)
 - [A study that went on after its scoring round waited for the root](bug-scoring-round-binds-training.md)
 - [A sum of release 0.4.0 let two later sums differ by one site that began to move](bug-idle-count-across-the-upgrade.md)
 - [A sum that one site alone moved was opened, if it moved only integers](bug-lone-integer-mover.md)
 - [A tie with one frozen or local name stopped the learning](bug-tie-across-kinds.md)
+- [A tie without a note stopped the learning if one of its names was frozen or local](bug-split-tie-without-a-note.md)
 - [A torn line in the kit's list of state folders swallowed the next one](bug-torn-list-of-state-folders.md)
 - [A trainer's own random generator gave every patient the same numbers](bug-patients-share-random-numbers.md)
 - [A void permission to delete came back when the study stopped again](bug-void-deletion-returns.md)
@@ -460,6 +462,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [An agent that was upgraded before the nodes locked its hospital out](bug-early-agent.md)
 - [An amendment during the scoring round renewed no patience](bug-amendment-renews-no-patience.md)
 - [An elastic net on sparse records counted as having few values](bug-elastic-net-blurred.md)
+- [An export could replace a table of records](bug-export-replaces-records.md)
 - [An exported folder loaded rounded, or not at all](bug-exported-folders.md)
 - [An idle site had every retry aborted, and `status` named no way on](bug-idle-wait-unexplained.md)
 - [An operator's act made a version that no node had](bug-version-that-nobody-has.md)

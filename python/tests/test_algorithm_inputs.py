@@ -141,6 +141,13 @@ def test_the_gaps_of_a_categorical_are_missing_in_a_frame_of_whole_numbers():
         assert to_floats(values, missing=-1).tolist() == [[1, 3], [2, -1]]
 
 
+@pytest.mark.parametrize(("terms", "train"), TRAINERS.values(), ids=TRAINERS)
+def test_a_study_that_continues_a_model_must_keep_the_order_of_its_columns(terms, train):
+    sign(terms(["age", "pulse"]) | {"model": terms(["pulse", "age"])["model"]})
+    with pytest.raises(ValueError, match="in that order"):
+        train(FRAME, LABELS)
+
+
 def test_times_and_events_in_different_orders_are_refused():
     sign(regression.terms(2))
     with pytest.raises(ValueError, match="another order"):

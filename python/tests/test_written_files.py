@@ -105,3 +105,11 @@ def test_a_model_that_is_loaded_and_saved_keeps_the_ties_that_still_hold():
 def test_no_figure_is_exported_under_the_name_of_another(tmp_path):
     with pytest.raises(ValueError, match="`age/mean`"):
         export.to_csv([{"study": "s", "version": 1, "age": {"mean": 27}, "age/mean": 77}], tmp_path / "a.csv")
+
+
+@pytest.mark.parametrize("header", ["age,died", "patient,version,died"])
+def test_an_export_replaces_no_table_of_records(tmp_path, header):
+    (records := tmp_path / "sepsis.csv").write_text(text := f"{header}\n61,0\n")
+    with pytest.raises(FileExistsError):
+        export.to_csv([{"study": "s", "version": 1, "loss": 0.5}], records)
+    assert records.read_text() == text

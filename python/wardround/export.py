@@ -26,7 +26,7 @@ from ._writing import Kind, replacing
 
 History = Sequence[Mapping[str, Any]]
 
-_TABLE = Kind("an exported history", rb"([^,\n{]+,)*version,", ".csv")
+_TABLE = Kind("an exported history", rb"study,(scored_)?version,")
 
 
 def to_csv(history: History, path: str | os.PathLike[str]) -> None:

@@ -35,6 +35,11 @@ def names_in(model: wardround.Weights) -> list[str] | None:
 def in_signed_order(inputs: Any, task: wardround.Task, count: int) -> Floats:
     """A row of `count` finite numbers for each record. A table's columns are picked by their names."""
     names, own = task.settings.get("column_names") or names_in(task.weights), _names_of(inputs)
+    if names_in(task.weights) not in (None, names):
+        raise ValueError(
+            f"the study continues a model with the columns {names_in(task.weights)}, but has signed {names}; "
+            "sign a study whose `terms` has the model's names, in that order"
+        )
     if own is None:
         rows = to_floats(inputs, missing=np.nan)
     elif names is None:
