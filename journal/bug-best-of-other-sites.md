@@ -48,10 +48,12 @@ So only one figure before a leaving can now count as a spike, and such a gain wi
 
 The next test (QL1) made a worse model win in that way. An intensive care unit that joined lifted the AUROC from 0.73 to 0.86, and a loss fell when a hard site left as two others came.
 A gain now wins only if it is proven. The figure must be a mean, its sites must include all of the best version's, and its errors must add up to less than the best version's did.
-Only a digest of those sites is kept, so the rule tries up to 1,024 subsets of the new ones. If none fits, the figure is a baseline, as it was before.
+At first only a digest of those sites was kept, and the rule tried 1,024 subsets of the new ones. So the sites' names decided the result (QM5). Each figure now keeps its set.
+The limit on an unproven gain also looked like a tie, which a unit that returned then won for an overfitted model (QM4). It now wins only if the last measured figure was the best.
 
 When that unit left instead (QL4), the fall of the AUROC was put down to the model, and the patience ended a study that improved in every round. A measured figure that beats all earlier ones of its own sites now uses up no patience, so a spoiled model also trains on for as long as it recovers.
-The best version stays the wrong one until the figure passes the old one. Putting every fall of an area down to the leaver would let a spoiled model win, and was not built. The table below was measured before these two changes.
+Single dips still added up to the end of the patience (QM4), so such a figure now renews it, if the one before it had the same sites.
+The best version stays the wrong one until the figure passes the old one, which `a_small_unit_that_leaves_with_most_of_the_cases_does_not_hold_the_best_version_back` shows as an expected failure. Putting every fall of an area down to the leaver would let a spoiled model win, and was not built. The table below was measured before these changes.
 Any link is a guess, so its harm is limited too. The version that 0.4.0 would have chosen is never deleted, and a figure that beats all earlier ones uses up no patience.
 
 [`bench/best_version.py`](../bench/best_version.py) draws 400 studies of 40 rounds with a patience of 5 for each row. The numbers mean the same as above.
@@ -77,7 +79,7 @@ In studies of 15 rounds that never stop improving, the chosen rule also beat or 
 **Why the rest cannot be fixed.** Two studies can have the very same figures, and differ only in the loss that an absent site would have had, so that their best versions differ. Any rule on the figures is wrong in one of them.
 Only a new figure tells them apart, which is that of the old best version on today's sites. If the sites differ in one or two, its two figures [give those sites' own](bug-figures-of-one-model.md), which another promise forbids. If they differ in more, every site would have to fetch and score a second model in each round, which no existing trainer does. Blurred counts also move a small AUROC.
 
-**The tests** are `a_round_that_lacks_a_site_neither_chooses_the_best_version_nor_uses_up_the_patience` in [`choosing.rs`](../crates/core/ledger/tests/ledger/choosing.rs), and those that follow it, up to the expected failure.
+**The tests** are `a_round_that_lacks_a_site_neither_chooses_the_best_version_nor_uses_up_the_patience` in [`choosing.rs`](../crates/core/ledger/tests/ledger/choosing.rs), and those that follow it, up to the two expected failures.
 The histories' checker now also demands something that does not depend on the rule: the best version's own sites have not scored another ranked version better.
 
 **The cost.** The first version that a new set of sites scores usually cannot be the best, even if it truly is. A study with dropouts or samples trains for more rounds before its patience runs out. A model that is spoiled only a little, in the round in which a site leaves, can become the best.

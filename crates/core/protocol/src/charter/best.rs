@@ -47,6 +47,8 @@ pub struct Ranked {
     pub score: f64,
     /// It is unset while a lack of progress may be only such a jump.
     pub uses_patience: bool,
+    /// Its sites gave the figure before it too, and it beats all of their earlier ones.
+    pub renews_patience: bool,
 }
 
 /// How long a study has waited for a better figure.
@@ -105,7 +107,7 @@ impl BestRule {
 impl Ranked {
     /// For a figure that is compared as it is.
     pub fn as_shown(figure: f64) -> Self {
-        Self { figure, score: figure, uses_patience: true }
+        Self { figure, score: figure, uses_patience: true, renews_patience: false }
     }
 }
 
@@ -114,6 +116,8 @@ impl Patience {
     pub fn note(&mut self, rule: &BestRule, ranked: Ranked) {
         if self.to_beat.is_none_or(|to_beat| rule.gain(ranked.score, to_beat) > rule.min_delta) {
             *self = Self { to_beat: Some(ranked.score), waited: 0 };
+        } else if ranked.renews_patience {
+            self.waited = 0;
         } else if ranked.uses_patience {
             self.waited = self.waited.saturating_add(1);
         }

@@ -4,11 +4,12 @@
 //! between figures of the same sites. A set's first figure since the best version is just its *baseline*: it is taken to
 //! be as good as the last version that was measured. Only where no set recurs are figures compared as they are.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Digest, Name};
+use wardround_identity::Name;
 use wardround_model::{MetricKind, Metrics};
+use wardround_secagg::retry::SiteSet;
 
 use super::{BestRule, Charter, Mode, Ranked};
 
@@ -18,6 +19,8 @@ pub struct Panel {
     figures: Vec<Figure>,
     /// For each time that the study went back, the new version and the one that it copies.
     returns: Vec<(u64, u64)>,
+    /// The sites are numbered in the order in which they first appear.
+    numbers: BTreeMap<Name, u32>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -37,10 +40,10 @@ struct Figure {
 }
 
 /// The set of sites behind a figure.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Sites {
     count: u32,
-    digest: Digest,
+    members: SiteSet,
 }
 
 /// Turns the figures of one set of sites into scores, by one figure whose score is known. The default changes nothing.
@@ -64,10 +67,11 @@ impl Panel {
         sites_of: impl Fn(u64) -> Vec<Name>,
     ) -> Self {
         let Some(rule) = &charter.best else { return Self::default() };
-        let old = |version, value, records, was_the_best| Figure {
+        let mut numbers = BTreeMap::new();
+        let mut old = |version, value, records, was_the_best| Figure {
             version,
             value,
-            sites: Sites::of(&sites_of(version), charter, rule),
+            sites: Sites::of(&sites_of(version), charter, rule, &mut numbers),
             records,
             scale: Scale::default(),
             score: Some(value),
@@ -82,7 +86,7 @@ impl Panel {
             let records = latest.records_of(&rule.metric).unwrap_or(0);
             figures.push(old(provenance.evaluated_version, value, records, false));
         }
-        Self { figures, returns: Vec::new() }
+        Self { figures, returns: Vec::new(), numbers }
     }
 
     /// Takes a version's [figure](BestRule::figure) from a round that has counted these sites. `None` if it is not ranked.
@@ -98,7 +102,7 @@ impl Panel {
         let mut new = Figure {
             version,
             value,
-            sites: Sites::of(sites, charter, rule),
+            sites: Sites::of(sites, charter, rule, &mut self.numbers),
             records: metrics.records_of(&rule.metric).unwrap_or(0),
             scale: Scale::default(),
             score: Some(value),
@@ -107,7 +111,7 @@ impl Panel {
         };
         let is_a_mean =
             rule.metric == "loss" || charter.metrics.named.get(&rule.metric) == Some(&MetricKind::Mean);
-        self.place(&mut new, rule, |other| is_a_mean && other.are_among(&pooled(sites, charter, rule)));
+        self.place(&mut new, rule, is_a_mean);
         let uses_patience = new.is_measured
             || self
                 .ancestors()
@@ -116,9 +120,11 @@ impl Panel {
                 .is_some();
         // The link between two sets of sites may be wrong, so it never ends a study at its own sites' best figure so far.
         let is_a_rival = |it: &&Figure| !new.is_measured || it.sites == new.sites;
-        let uses_patience = uses_patience
-            && self.ancestors().filter(is_a_rival).any(|it| rule.gain(value, it.value) <= rule.min_delta);
-        let ranked = new.score.map(|score| Ranked { figure: value, score, uses_patience });
+        let is_a_record =
+            self.ancestors().filter(is_a_rival).all(|it| rule.gain(value, it.value) > rule.min_delta);
+        let uses_patience = uses_patience && !is_a_record;
+        let renews_patience = is_a_record && self.ancestors().next().is_some_and(|it| it.sites == new.sites);
+        let ranked = new.score.map(|score| Ranked { figure: value, score, uses_patience, renews_patience });
         self.figures.push(new);
         ranked
     }
@@ -147,10 +153,9 @@ impl Panel {
     }
 
     /// Gives a figure its scale and score, unless it is the first.
-    /// `covers` says whether it is a mean over all of some other figure's sites.
-    fn place(&self, new: &mut Figure, rule: &BestRule, covers: impl Fn(Sites) -> bool) {
+    fn place(&self, new: &mut Figure, rule: &BestRule, is_a_mean: bool) {
         let Some((age, best)) = self.ancestors().enumerate().find(|(_, it)| it.was_the_best) else { return };
-        let (value, sites) = (new.value, new.sites);
+        let (value, sites) = (new.value, new.sites.clone());
         let same = self.ancestors().take(age + 1).find(|it| it.sites == sites);
         let (scale, ranked_by) = if let Some(same) = same {
             (same.scale, Some(same.scale))
@@ -161,9 +166,16 @@ impl Panel {
             let worse = |one: Scale, other: &Scale| {
                 if rule.gain(one.score_of(value), other.score_of(value)) < 0.0 { one } else { *other }
             };
-            let mut baseline = self.baseline(new, age, rule);
-            let is_proven_better =
-                sites.count > best.sites.count && !new.may_equal(best, rule) && covers(best.sites);
+            let last = self.last_measured(new, age);
+            let mut baseline = if new.may_equal(last, rule) {
+                Scale { figure: value, score: last.own_score() }
+            } else {
+                last.scale
+            };
+            let is_proven_better = sites.count > best.sites.count
+                && !new.may_equal(best, rule)
+                && is_a_mean
+                && sites.members.includes(&best.sites.members);
             if !is_proven_better {
                 baseline = worse(baseline, &Scale { figure: value, score: best.own_score() });
             }
@@ -179,19 +191,31 @@ impl Panel {
                 Some(baseline)
             } else {
                 // The model was still improving when the missing sites came back, so it wins the tie.
-                (has_returned && baseline.score_of(value) == best.own_score())
-                    .then(|| baseline.just_better(rule.mode))
+                (has_returned
+                    && rule.gain(last.own_score(), best.own_score()) >= 0.0
+                    && baseline.score_of(value) == best.own_score())
+                .then(|| baseline.just_better(rule.mode))
             };
             (baseline, ranked_by.map(|scale| floors.iter().fold(scale, worse)))
         };
         let winning = ranked_by.filter(|it| rule.gain(it.score_of(value), best.own_score()) > 0.0);
         (new.scale, new.score) = (winning.unwrap_or(scale), ranked_by.map(|it| it.score_of(value)));
         (new.is_measured, new.was_the_best) = (same.is_some(), winning.is_some());
+        // If the best is ever lost, the others compete. A baseline that was ranked as it is must then still beat the worse
+        // figures that were measured from it.
+        let rivals =
+            self.ancestors().take(age).filter(|it| winning.is_none() && !it.is_measured && it.sites == sites);
+        for rival in rivals.filter(|it| rule.gain(it.value, value) > 0.0) {
+            let behind = rival.score.map(|score| Scale { figure: rival.value, score }.score_of(value));
+            if new.score.zip(behind).is_some_and(|(own, behind)| rule.gain(own, behind) > 0.0) {
+                new.score = behind;
+            }
+        }
     }
 
-    /// Links a figure to the last one that was measured since the best, which is `age` figures old. That one may have been
+    /// The last figure that was measured since the best, which is `age` figures old. The `new` one is linked to it. It may have been
     /// a spike. If sites have left, which can explain any gain, the figure before it serves instead if it is twice as near.
-    fn baseline(&self, new: &Figure, age: usize, rule: &BestRule) -> Scale {
+    fn last_measured(&self, new: &Figure, age: usize) -> &Figure {
         let mut measured = self.ancestors().take(age + 1).filter(|it| it.is_measured || it.was_the_best);
         let newest = measured.next().expect("the best is among them");
         let distance = |it: &Figure| (it.value - new.value).abs();
@@ -200,12 +224,7 @@ impl Panel {
                 && new.sites.count < newest.sites.count
                 && 2.0 * distance(it) < distance(newest)
         };
-        let last = measured.next().filter(precedes_a_spike).unwrap_or(newest);
-        if new.may_equal(last, rule) {
-            Scale { figure: new.value, score: last.own_score() }
-        } else {
-            last.scale
-        }
+        measured.next().filter(precedes_a_spike).unwrap_or(newest)
     }
 
     /// The figures of the newest version and of those from which it descends, the newest first.
@@ -249,33 +268,16 @@ impl Figure {
     }
 }
 
-/// A site whose own figures are shown is in no pooled one, and no other site is in its own.
-fn pooled<'a>(counted: &'a [Name], charter: &Charter, rule: &BestRule) -> BTreeSet<&'a Name> {
-    counted.iter().filter(|site| rule.site.is_none() && !charter.shown_sites.contains(*site)).collect()
-}
-
 impl Sites {
-    const MOST_SUBSETS: usize = 1024;
-
-    fn of(counted: &[Name], charter: &Charter, rule: &BestRule) -> Self {
-        Self::named(&pooled(counted, charter, rule))
-    }
-
-    fn named(names: &BTreeSet<&Name>) -> Self {
-        Self { count: names.len() as u32, digest: Digest::of_value("wardround sites of a figure", names) }
-    }
-
-    /// Only a digest is kept, so this tries the subsets of `others`. It says no if the first [`Self::MOST_SUBSETS`] all fail.
-    fn are_among(self, others: &BTreeSet<&Name>) -> bool {
-        let (names, count) = (Vec::from_iter(others.iter().copied()), self.count as usize);
-        let Some(spare) = names.len().checked_sub(count) else { return false };
-        let subsets = std::iter::successors(Some(Vec::from_iter(0..count)), |places| {
-            let moved = (0..count).rfind(|&at| places[at] < at + spare)?;
-            Some(places[..moved].iter().copied().chain(places[moved] + 1..).take(count).collect())
-        });
-        subsets
-            .take(Self::MOST_SUBSETS)
-            .any(|places| Self::named(&places.iter().map(|&at| names[at]).collect()) == self)
+    /// A site whose own figures are shown is in no pooled one, and no other site is in its own.
+    fn of(counted: &[Name], charter: &Charter, rule: &BestRule, numbers: &mut BTreeMap<Name, u32>) -> Self {
+        let pooled =
+            counted.iter().filter(|site| rule.site.is_none() && !charter.shown_sites.contains(*site));
+        let members = SiteSet::from_iter(pooled.map(|site| {
+            let next = numbers.len() as u32;
+            *numbers.entry(site.clone()).or_insert(next)
+        }));
+        Self { count: members.len() as u32, members }
     }
 }
 

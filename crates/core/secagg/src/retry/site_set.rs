@@ -18,6 +18,11 @@ impl SiteSet {
     pub fn contains(&self, site: u32) -> bool {
         self.0.get(site as usize / 8).is_some_and(|byte| byte & (1 << (site % 8)) != 0)
     }
+
+    /// Whether it has every site of the `other`.
+    pub fn includes(&self, other: &Self) -> bool {
+        other.0.iter().enumerate().all(|(at, bits)| bits & !self.0.get(at).unwrap_or(&0) == 0)
+    }
 }
 
 impl Extend<u32> for SiteSet {
