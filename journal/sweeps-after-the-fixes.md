@@ -37,8 +37,8 @@ Each line ran once at `c1c7f6c1`. The liveness searches, the three model checks,
 | 2 operated | Named sums keep their sites | 740 | [A leak](bug-kept-sites-of-another-sum.md), which is fixed |
 | 2 operated, and 1 | The best version is right, and is kept | 983, 1271 | The checker counted a shown site among those of a pooled figure. Both seeds pass since it leaves those out |
 
-A later run of that line found [a verifier that rejected two honest logs](bug-scored-set-fails-the-audit.md), which is fixed. **The line still fails.** The attacker reports 12 of the 3,000 histories in which going back halves the learning rate, and seed 1271 had the wrong best version again. The rule was right in that seed, and the checker still counted the shown site. It now leaves that site out, and the seed has a test of its own.
-Ten of the twelve were the attacker's mistake. It measured each update by its own largest size, and so overrated a site that first took part after the rate had fallen. It now allows for the rate. We traced one of the other two, which is [an open leak](bug-waiver-uncovers-two-others.md).
+A later run of that line found [a verifier that rejected two honest logs](bug-scored-set-fails-the-audit.md), which is fixed. The line still failed. The attacker reported 12 of the 3,000 histories in which going back halves the learning rate, and seed 1271 had the wrong best version again. The rule was right in that seed, and the checker still counted the shown site. It now leaves that site out, and the seed has a test of its own.
+Ten of the twelve were the attacker's mistake. It measured each update by its own largest size, and so overrated a site that first took part after the rate had fallen. It now allows for the rate. We traced one of the other two, which was [a leak](bug-waiver-uncovers-two-others.md) that is now fixed.
 
 ## The runbook
 

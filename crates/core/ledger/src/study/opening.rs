@@ -57,6 +57,7 @@ impl Study {
             return self.opened_sums.rule_of_format_8(&self.charter.body, roster);
         }
         self.rule_with(Outlook { training: self.training(), ..Outlook::default() }, roster)
+            .with_partial_knowledge()
     }
 
     pub(super) fn form_cohort(&mut self, shared: &mut Shared) -> Outcome {

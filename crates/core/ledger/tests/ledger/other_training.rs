@@ -111,7 +111,7 @@ fn a_site_that_is_cut_short_in_either_pass_is_not_shown_under_the_waiver_for_the
             };
             assert!(exposed.contains(&name(1)) && (sites == 3 || exposed.len() == 1), "{exposed:?}");
             assert_eq!(changed_terms, Some(ChangedTerms::OtherWork));
-            rig.steer(Steering::AllowRetry(rig.waiver(&[1])));
+            waive_site_1(&mut rig, sites, then);
             assert!(opens_with_notes(&mut rig, sites, then, CUT_SHORT));
             assert_eq!(flaw_in_the_log(&mut rig), None);
         }
@@ -138,7 +138,7 @@ fn a_site_that_was_cut_short_in_a_lost_sum_is_not_shown_by_the_retry() {
             assert!(!opens_with_notes(&mut rig, sites, then, CUT_SHORT));
             assert_eq!(wait(&rig, 0..sites as u32).is_some(), sites == quorum);
             if sites == quorum {
-                rig.steer(Steering::AllowRetry(rig.waiver(&[1])));
+                waive_site_1(&mut rig, sites, then);
             }
             assert!(opens_with_notes(&mut rig, sites.min(9), then, CUT_SHORT));
             assert_eq!(flaw_in_the_log(&mut rig), None);
@@ -194,6 +194,42 @@ fn a_sum_that_format_8_lost_takes_the_notes_of_its_first_retry() {
 fn a_site_that_is_first_cut_short_after_the_upgrade_is_not_shown_by_the_retry() {
     let is_opened = opens_with_notes(&mut upgraded_after_a_lost_sum(5), 5, &[1], CUT_SHORT);
     assert!(!is_opened, "the lost sum may have had the whole update");
+}
+
+#[test]
+fn a_waiver_for_one_of_three_sites_that_was_cut_short_does_not_leave_the_other_two() {
+    let mut rig = at_version_1(3, 3, ClipNorm::Outliers);
+    assert!(opens_with_notes(&mut rig, 3, &[1], CUT_SHORT));
+    rig.order(Decision::Abort(AbortReason::TooFewShares));
+    rig.steer(Steering::AllowRetry(rig.waiver(&[1])));
+    assert!(!opens_with_notes(&mut rig, 3, &[], CUT_SHORT));
+    let Some(RetryWait::Sites { exposed, .. }) = wait(&rig, 0..3) else { panic!("no wait") };
+    assert_eq!(exposed, [name(0), name(2)]);
+    rig.steer(Steering::AllowRetry(rig.waiver(&[0, 2])));
+    assert!(opens_with_notes(&mut rig, 3, &[], CUT_SHORT));
+}
+
+#[test]
+fn sites_that_an_ended_waiver_has_shown_do_not_hide_two_newcomers() {
+    let mut rig = long_study(6, 3, |charter| charter.limits.clip_norm = AMONG_ALL);
+    rig.update = 1e-4;
+    assert!(saves(&mut rig, &WEIGHTS[..6], 0..3));
+    restore(&mut rig, 0);
+    rig.steer(Steering::AllowRetry(rig.waiver(&[0, 1, 2])));
+    assert!(saves(&mut rig, &WEIGHTS[..6], 0..3));
+    restore(&mut rig, 0);
+    assert!(!saves(&mut rig, &WEIGHTS[..6], 1..5));
+    assert!(saves(&mut rig, &WEIGHTS[..6], 1..6));
+    assert_eq!(flaw_in_the_log(&mut rig), None);
+}
+
+/// Among three sites, its update would leave only the other two in a sum, so they must be named as well.
+fn waive_site_1(rig: &mut Rig, sites: usize, cut_short: &[usize]) {
+    rig.steer(Steering::AllowRetry(rig.waiver(&[1])));
+    if sites == 3 {
+        assert!(!opens_with_notes(rig, sites, cut_short, CUT_SHORT));
+        rig.steer(Steering::AllowRetry(rig.waiver(&[0, 2])));
+    }
 }
 
 fn upgraded_after_a_lost_sum(sites: usize) -> Rig {

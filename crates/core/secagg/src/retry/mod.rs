@@ -108,6 +108,15 @@ impl<T: Ord + Copy> Rule<T> {
         Self { outdated, ..self }
     }
 
+    /// The same rule for a judge that knows less of the sites' terms than the gate, and must forbid no more than it. It
+    /// does not ask whom the updates of altered sites uncover once they are shown.
+    pub fn with_partial_knowledge(mut self) -> Self {
+        if let Weighing::Updates { sums, .. } = &mut self.weighing {
+            sums.checks_lost_cover = false;
+        }
+        self
+    }
+
     /// The same rule with more exempt sites.
     pub fn exempting(mut self, sites: impl IntoIterator<Item = T>) -> Self {
         self.exempt.extend(sites);

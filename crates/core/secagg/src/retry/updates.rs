@@ -43,16 +43,21 @@ pub struct Updates<T> {
 /// The sums of updates on one model.
 #[derive(Clone, Debug)]
 pub struct UpdateSums<T> {
+    /// Sums that look alike to the nodes are listed once.
     opened: Vec<OpenedUpdates<T>>,
+    /// The altered sites of such sums. Their terms may have differed between those too.
+    altered_in_twins: BTreeSet<T>,
+    /// Whether [`Self::lose_their_cover`] is asked.
+    pub(super) checks_lost_cover: bool,
     /// The sites of an earlier step from this model, and whether it was zero, if the next must be like it in that.
     earlier_step: Option<(BTreeSet<T>, bool)>,
     /// The charter lets one site outweigh the rest. Three sites must still have moved.
     pub(super) allows_dominant_site: bool,
 }
 
-/// Some of the opened sums and, as the last, the new one.
-struct Family {
-    sites: Vec<Column>,
+/// Some of the sums on the model. If the new one is among them, it is the last.
+struct Family<T> {
+    sites: Vec<Column<T>>,
     idle: Vec<u32>,
     /// Whether a site may have been idle in some of the sums, and have moved in others.
     may_switch: bool,
@@ -60,21 +65,34 @@ struct Family {
 }
 
 /// One site's part in some sums.
-struct Column {
+struct Column<T> {
+    site: T,
     weights: Vec<u32>,
-    is_protected: bool,
     is_altered: bool,
+    /// A reader is taken to know its update, and so to take it off any sum.
+    is_known: bool,
+}
+
+/// Which combinations a search looks at.
+#[derive(Clone, Copy, PartialEq)]
+enum Scope {
+    NextAlone,
+    /// The next sum with at least one opened sum.
+    WithNext,
+    OpenedOnly,
 }
 
 impl<T: Ord + Copy> UpdateSums<T> {
     pub fn new(sums: impl IntoIterator<Item = OpenedUpdates<T>>, allows_dominant_site: bool) -> Self {
-        let mut opened = Vec::new();
+        let (mut opened, mut altered_in_twins) = (Vec::new(), BTreeSet::new());
         for sum in sums {
             if !opened.contains(&sum) {
                 opened.push(sum);
+            } else if let OpenedUpdates::Known(twin) = sum {
+                altered_in_twins.extend(twin.altered);
             }
         }
-        Self { opened, earlier_step: None, allows_dominant_site }
+        Self { opened, altered_in_twins, checks_lost_cover: true, earlier_step: None, allows_dominant_site }
     }
 
     /// The next sum must be zero exactly if this one of these `sites` was. Sums are filed by the number of steps before them,
@@ -104,10 +122,16 @@ impl<T: Ord + Copy> UpdateSums<T> {
                     && !largest_term.is_some_and(|term| self.newcomers_hide(term, next, exempt))
             }
         };
+        let exposes = |known_sites: &BTreeSet<T>| {
+            self.any_combination(next, Scope::WithNext, known_sites, &mut |family, factors| {
+                family.exposed(factors, false).any(|it| !exempt.contains(&it.site))
+            })
+        };
         // Exempt sites must hide nobody. But they do add to the sums, so they must not cancel all but one site either.
         self.opened.iter().any(is_in_the_way)
-            || self.have_an_exposing_combination(next, exempt, false)
-            || !exempt.is_empty() && self.have_an_exposing_combination(next, exempt, true)
+            || exposes(exempt)
+            || !exempt.is_empty() && exposes(&BTreeSet::new())
+            || self.checks_lost_cover && self.lose_their_cover(next, exempt)
     }
 
     /// Whether the site had another weight or an altered term in some opened sum.
@@ -136,41 +160,77 @@ impl<T: Ord + Copy> UpdateSums<T> {
             .filter_map(|sum| if let OpenedUpdates::Known(sum) = sum { Some(sum) } else { None })
     }
 
-    fn have_an_exposing_combination(
-        &self,
-        next: &Updates<T>,
-        exempt: &BTreeSet<T>,
-        with_exempt: bool,
-    ) -> bool {
-        let known = Vec::from_iter(self.known());
-        let sums = || known.iter().copied().chain([next]);
-        let sites = BTreeSet::from_iter(sums().flat_map(|sum| sum.weights.keys()));
-        let column = |site: &T| Vec::from_iter(sums().map(|sum| sum.weights.get(site).copied().unwrap_or(0)));
-        let sites = sites.into_iter().filter(|site| with_exempt || !exempt.contains(site));
-        let sites = Vec::from_iter(sites.map(|site| (site, column(site))));
-        let is_exposing = |members: &[usize], budget: &Budget| {
-            let picked = || members.iter().copied().chain([known.len()]);
-            let pick = |(site, weights): &(&T, Vec<u32>)| Column {
-                weights: picked().map(|sum| weights[sum]).collect(),
-                is_protected: !exempt.contains(site),
-                is_altered: members.iter().any(|&sum| known[sum].altered.contains(site)),
-            };
-            let idle = members.iter().map(|&sum| known[sum].idle.or(next.idle)).chain([next.idle]);
-            let family = Family {
-                sites: sites.iter().map(pick).collect(),
-                idle: idle.map(Option::unwrap_or_default).collect(),
-                may_switch: members.iter().any(|&sum| !known[sum].is_steady(next)),
-                allows_dominant_site: self.allows_dominant_site,
-            };
-            let columns = family.sites.iter().map(|site| &site.weights[..]);
-            for_each_extreme(members.len() + 1, columns, budget, &mut |factors| {
-                family.exposes_a_site(factors)
+    /// Whether a protected site is hidden only by altered sites whose updates the sums may show, as a waiver lets them.
+    /// No weight tells which combination cancels such a site, so a reader is taken to know its update.
+    fn lose_their_cover(&self, next: &Updates<T>, exempt: &BTreeSet<T>) -> bool {
+        if self.known().all(|sum| sum.altered.is_empty()) {
+            return false;
+        }
+        let shown_now = self.altered_sites_shown(next, Scope::WithNext);
+        let mut shown = self.altered_sites_shown(next, Scope::OpenedOnly);
+        shown.extend(shown_now.iter().chain(&self.altered_in_twins));
+        let uncovers = |scope| {
+            self.any_combination(next, scope, &shown, &mut |family, factors| {
+                let was_hidden = |site| family.exposed(factors, true).all(|it| it.site != site);
+                family.exposed(factors, false).any(|it| !exempt.contains(&it.site) && was_hidden(it.site))
             })
         };
-        let (unlimited, budget) = (Budget::new(usize::MAX), Budget::new(MOST_TERMS / sites.len().max(1)));
-        (1..=known.len()).any(|size| {
-            let budget = if size == 1 { &unlimited } else { &budget };
-            for_each_subset(known.len(), size, budget, &mut |members| is_exposing(members, budget))
+        !shown.is_empty() && (uncovers(Scope::NextAlone) || uncovers(Scope::WithNext))
+            || !shown_now.is_empty() && uncovers(Scope::OpenedOnly)
+    }
+
+    /// The altered sites whose terms in two sums can be set against each other with too little to hide the difference.
+    fn altered_sites_shown(&self, next: &Updates<T>, scope: Scope) -> BTreeSet<T> {
+        let mut shown = BTreeSet::new();
+        self.any_combination(next, scope, &BTreeSet::new(), &mut |family, factors| {
+            let is_in_two = |it: &&Column<T>| it.weights.iter().filter(|&&weight| weight > 0).count() > 1;
+            let altered = family.exposed(factors, false).filter(|it| it.is_altered);
+            shown.extend(altered.filter(is_in_two).map(|it| it.site));
+            false
+        });
+        shown
+    }
+
+    /// Shows `found` the combinations among which the worst must be, until it returns true. Returns whether it did.
+    fn any_combination(
+        &self,
+        next: &Updates<T>,
+        scope: Scope,
+        known_sites: &BTreeSet<T>,
+        found: &mut dyn FnMut(&Family<T>, &[f64]) -> bool,
+    ) -> bool {
+        let sums = Vec::from_iter(self.known().chain([next]));
+        let opened = sums.len() - 1;
+        let sites = BTreeSet::from_iter(sums.iter().flat_map(|sum| sum.weights.keys().copied()));
+        let column =
+            |site| Vec::from_iter(sums.iter().map(|sum| sum.weights.get(&site).copied().unwrap_or(0)));
+        let sites = Vec::from_iter(sites.into_iter().map(|site| (site, column(site))));
+        let mut search = |members: &[usize], budget: &Budget| {
+            let picked = || members.iter().copied().chain((scope != Scope::OpenedOnly).then_some(opened));
+            let pick = |(site, weights): &(T, Vec<u32>)| Column {
+                site: *site,
+                weights: picked().map(|sum| weights[sum]).collect(),
+                is_altered: members.iter().any(|&sum| sums[sum].altered.contains(site)),
+                is_known: known_sites.contains(site),
+            };
+            let family = Family {
+                sites: sites.iter().map(pick).collect(),
+                idle: picked().map(|sum| sums[sum].idle.or(next.idle).unwrap_or(0)).collect(),
+                may_switch: members.iter().any(|&sum| !sums[sum].is_steady(next)),
+                allows_dominant_site: self.allows_dominant_site,
+            };
+            let columns = family.sites.iter().filter(|site| !site.is_known).map(|site| &site.weights[..]);
+            for_each_extreme(picked().count(), columns, budget, &mut |factors| found(&family, factors))
+        };
+        let unknown_sites = sites.iter().filter(|(site, _)| !known_sites.contains(site)).count();
+        let (unlimited, budget) = (Budget::new(usize::MAX), Budget::new(MOST_TERMS / unknown_sites.max(1)));
+        let sizes = match scope {
+            Scope::NextAlone => 0..=0,
+            Scope::WithNext | Scope::OpenedOnly => 1..=opened,
+        };
+        sizes.into_iter().any(|size| {
+            let budget = if size <= 1 { &unlimited } else { &budget };
+            for_each_subset(opened, size, budget, &mut |members| search(members, budget))
         })
     }
 }
@@ -200,12 +260,13 @@ impl<T: Ord> Updates<T> {
     }
 }
 
-impl Family {
-    /// Whether the sums, multiplied by these factors and added up, could be little more than one protected site's update.
-    fn exposes_a_site(&self, factors: &[f64]) -> bool {
-        let terms = Vec::from_iter(self.sites.iter().map(|site| self.term(site, factors)));
+impl<T> Family<T> {
+    /// Each site of which the sums, multiplied by these factors and added up, could be little more than the update.
+    fn exposed(&self, factors: &[f64], with_known_sites: bool) -> impl Iterator<Item = &Column<T>> {
+        let sites = move || self.sites.iter().filter(move |site| with_known_sites || !site.is_known);
+        let terms = Vec::from_iter(sites().map(|site| self.term(site, factors)));
         let has_a_term_of = |sum: usize| {
-            self.sites.iter().zip(&terms).any(|(site, term)| site.weights[sum] > 0 && term.if_moving > 0.0)
+            sites().zip(&terms).any(|(site, term)| site.weights[sum] > 0 && term.if_moving > 0.0)
         };
         let idle: u32 = (0..factors.len()).filter(|&sum| has_a_term_of(sum)).map(|sum| self.idle[sum]).sum();
         // At worst the largest terms are the idle sites', and that of a site which takes its own part off.
@@ -214,16 +275,14 @@ impl Family {
         largest_first.sort_unstable_by(|a, b| b.total_cmp(a));
         let (largest, rest) = largest_first.split_at((lost + 1).min(terms.len()));
         let (last_of_largest, rest) = (largest.get(lost).copied().unwrap_or(0.0), rest.iter().sum::<f64>());
-        self.sites.iter().zip(&terms).any(|(site, term)| {
+        sites().zip(terms).filter_map(move |(site, term)| {
             // A site does not hide itself, so one of the rest gives its place to the last of the largest.
             let cover = rest + (last_of_largest - term.if_moving).max(0.0);
-            site.is_protected
-                && term.at_most > 0.0
-                && !is_hidden(term.at_most, cover, self.allows_dominant_site)
+            (term.at_most > 0.0 && !is_hidden(term.at_most, cover, self.allows_dominant_site)).then_some(site)
         })
     }
 
-    fn term(&self, site: &Column, factors: &[f64]) -> Term {
+    fn term(&self, site: &Column<T>, factors: &[f64]) -> Term {
         let parts = || site.weights.iter().zip(factors).map(|(&weight, factor)| f64::from(weight) * factor);
         let (whole, scale) = (parts().sum::<f64>(), parts().map(f64::abs).sum::<f64>());
         let size = |term: f64| if term.abs() > ROUNDING * scale { term.abs() } else { 0.0 };

@@ -51,10 +51,8 @@ fn nor_does_one_under_a_fixed_norm_in_which_going_back_changes_the_learning_rate
 }
 
 #[test]
-#[should_panic(expected = "known issue: waiver-uncovers-two-others")]
 fn nor_does_one_in_which_waived_sites_repeat_their_sum_under_another_rate() {
-    let leak = with_a_falling_rate(1006).leak;
-    assert!(leak.is_none(), "known issue: waiver-uncovers-two-others: {leak:?}");
+    assert_eq!(with_a_falling_rate(1006).leak, None);
 }
 
 fn with_a_falling_rate(seed: u64) -> History {
