@@ -432,6 +432,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A study that went on after its scoring round waited for the root](bug-scoring-round-binds-training.md)
 - [A sum of release 0.4.0 let two later sums differ by one site that began to move](bug-idle-count-across-the-upgrade.md)
 - [A sum that one site alone moved was opened, if it moved only integers](bug-lone-integer-mover.md)
+- [A third sum under a waiver left two other sites' updates](bug-waiver-uncovers-two-others.md)
 - [A tie with one frozen or local name stopped the learning](bug-tie-across-kinds.md)
 - [A tie without a note stopped the learning if one of its names was frozen or local](bug-split-tie-without-a-note.md)
 - [A torn line in the kit's list of state folders swallowed the next one](bug-torn-list-of-state-folders.md)
@@ -440,11 +441,13 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A waiver exposed its sites in one more step than it had said](bug-waiver-outlasts-its-steps.md)
 - [A waiver for one revoked newcomer showed another site's update](bug-waiver-keeps-a-cap.md)
 - [A waiver for one site exposed another that had stopped moving](bug-idle-site-under-a-waiver.md)
+- [A waiver in one census showed another site's sums beside a second census](bug-waiver-between-censuses.md)
 - [A wide table grew wrong trees](bug-wide-forests.md)
 - [A wrong `--out` replaced the root key, and a failed download destroyed the model behind a link](bug-out-replaces-keys.md)
 - [After a rejected model, a study that needs all its sites idled before each round](bug-bench-idles-every-round.md)
 - [After a restore, a paused study did not give the number for its waiver](bug-paused-study-hides-its-waiver.md)
 - [After a restore, a series' agents stayed with a later run](bug-series-stays-with-a-later-run.md)
+- [After a restore, a study of named sums left a slightly late site out for good](bug-restore-skips-the-gathering.md)
 - [After a way back is undone, a study of sums kept the sites of another sum](bug-kept-sites-of-another-sum.md)
 - [After an outage, a site's upload overtook its work note](bug-offer-overtakes-the-note.md)
 - [After going back, a forest's study could finish without all its trees](bug-forest-ends-short.md)
@@ -487,6 +490,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [Forests had wrong leaves, lost columns and no gains](bug-forest-accuracy.md)
 - [Frozen tensors were stored again and again](bug-frozen-tensors-stored-again.md)
 - [Going back across an upgrade showed one site's update](bug-old-sums-unweighed.md)
+- [Going back after a scoring round gave one site's loss](bug-scored-model-made-again.md)
 - [Going back lost the bound on outliers](bug-restore-loses-clipping.md)
 - [Going back past the sites for which the cap fell kept their cap](bug-cap-of-an-undone-step.md)
 - [Idle or absent sites stalled a study, or flattened its weights for good](bug-idle-sites-flatten-weights.md)
@@ -495,6 +499,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [Missing values were used as numbers](bug-missing-values.md)
 - [Named columns broke an exported forest, and Table 1 refused a structured array](bug-algorithm-inputs.md)
 - [Named columns were pooled by position](bug-column-order.md)
+- [Once the best version was lost, a version beat an earlier one that its own sites preferred](bug-lost-best-ranks-two-scales.md)
 - [One backup by root stopped the service's backups](bug-backup-by-root.md)
 - [One damaged optimizer state made a whole backup useless](bug-optimizer-state-spoils-backup.md)
 - [One missing store of the archive kept every node from starting](bug-missing-archive-stops-nodes.md)
@@ -619,10 +624,8 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A study that used up the inodes stopped every replica](bug-inodes-used-up.md)
 - [A sum that is only just balanced is still nearly its heaviest site's update](bug-heavy-site-shows.md)
 - [A target takes no notice of a scoring round or of going back, and settings lose their order](bug-small-faults-of-the-clients.md)
-- [A third sum under a waiver can leave two other sites' updates](bug-waiver-uncovers-two-others.md)
 - [A version can be the update of one site whose step dwarfs all the others](bug-large-update-shows.md)
 - [A version whose mistakes are all at one or two sites cannot be the best](bug-best-is-hidden.md)
-- [A waiver in one census can show another site's sums beside a second census](bug-waiver-between-censuses.md)
 - [A withdrawal can tell a lying coordinator whether a patient is at a named site](bug-telling-withdrawal.md)
 - [After `--trust-disk`, a silent replica that comes back can vouch for an old disk](bug-forced-start-leaves-a-proof.md)
 - [Among more than twelve very unequal sites, the search can miss a safe retry](bug-retry-search-misses.md)

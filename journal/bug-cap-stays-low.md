@@ -21,6 +21,9 @@ Independent tests found them. In all but the second, two versions of the same se
 | The same happened in a scoring round, and the study was then extended (YC5). | The scoring round's set was taken for a sum of updates under the low cap. So was a sum of zeros. | A sum without updates binds no cap. |
 | Light sites missed one version, and the heavy site missed the next (QJ1). | The cap returned only right after a sum that had needed the low one. | It returns unless it was already due for the last sum that moved. |
 
+A later change took the third fix back for a study's first step, because `audit verify` could not tell that its sum was zero. An independent test (QM2) then had every later step 89% off the weighted mean.
+The `opened` line now says so whenever the cap fell for such a sum, and the verifier follows the ledger's rule. The test is `nor_does_one_for_a_first_step_of_zeros`.
+
 We found a fifth on the way. A light site that failed and delivered twice within one version had all sites saved under the low cap. It now sits that version out, as a heavy one already did.
 
 Without the limit, a site that is away every other version would have cost a round at each return. So the cap now returns when the cohort forms, which costs nothing. If that was in vain, it waits for the sites that deliver, until it has next changed.

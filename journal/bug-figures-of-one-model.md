@@ -38,7 +38,7 @@ Gains of records are compared only between two nested sets of sites, and only fo
 A restored cluster cannot know what was evaluated after its backup, and to assume the worst would forbid every validation of an older model.
 A version with named sums is recognized only by its file. Release 0.4.0 noted no keys, and only a study's latest figures. If one site is silent in one round and another in the next, the difference is of those two. The nodes see both sums in any case, and figures with silent sites are compared only in pairs. `audit verify` does not check the rule.
 
-[The rule on the named sums of two studies](bug-sums-of-two-studies.md) is applied only when a study starts. An independent test got a sixth site's two cases from two censuses in two ways. In one, that site enrolled just after the start of the second census, whose charter had no `sites`. In the other, both censuses were started before either had run.
+Named sums have [a rule of their own](bug-sums-of-two-studies.md), which also covers a site that enrols later, studies that start together, and [waivers](bug-waiver-between-censuses.md).
 
 **The tests** are in [`test_subtracted_figures.py`](../python/tests/test_subtracted_figures.py), whose last is the expected failure, and in [the ledger's `figures_apart.rs`](../crates/core/ledger/tests/ledger/figures_apart.rs).
 

@@ -14,7 +14,7 @@
 | Figures from before the upgrade | Their records were not read | They are. |
 | Figures of release 0.2.0 gave a missing site's loss | They have no provenance, and passed for not shown | Each that has a value counts as shown. |
 
-A test of this fix found three more. A region and the whole, each evaluated twice, gave the one record that came outside the region (QJ7), so the gains of nested sets are now compared. A site that was pooled in one evaluation and shown in the other covered a new record (QJ3), so its records are now added. We first added those of every shown site, whose own changes then covered the record again (QL6). And the fix took the blur of a training study's counts for new records, and hid the figures of an exact validation (QJ4). Counts are now compared only if both are blurred, or both exact.
+A test of this fix found three more. A region and the whole, each evaluated twice, gave the one record that came outside the region (QJ7), so the gains of nested sets are now compared. A site that was pooled in one evaluation and shown in the other covered a new record (QJ3), so its records are now added. We first added those of every shown site, whose own changes then covered the record again (QL6). So did a shown site that was new, or whose own figures were hidden once (QM1). Only a site that the other round has pooled is now added. And the fix took the blur of a training study's counts for new records, and hid the figures of an exact validation (QJ4). Counts are now compared only if both are blurred, or both exact.
 
 **The tests** are in [`new_records.rs`](../crates/core/ledger/tests/ledger/new_records.rs).
 

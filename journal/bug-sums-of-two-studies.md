@@ -11,7 +11,7 @@ A study that has not saved a version yet counts with the sites that its charter 
 
 The first fix compared pairs of studies, and only the sites and sums of that moment. Independent tests got one site's count past it with a site that enrolled later, with two censuses that were started together, and with a census of two regions and of the whole (YC2).
 
-**What is left.** The rule misses a model that was changed slightly. That is a case of [two evaluations of nearly the same model](bug-figures-of-one-model.md). It also [misses a later waiver](bug-waiver-between-censuses.md).
+**What is left.** The rule misses a model that was changed slightly. That is a case of [two evaluations of nearly the same model](bug-figures-of-one-model.md). It also [missed a later waiver](bug-waiver-between-censuses.md) at first.
 
 **The tests** are `test_a_second_study_of_the_same_sums_starts_only_if_it_must_count_the_same_sites`, and [`test_censuses.py`](../python/tests/test_censuses.py).
 

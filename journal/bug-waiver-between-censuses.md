@@ -1,13 +1,14 @@
-# A waiver in one census can show another site's sums beside a second census
-
-**This bug is open.** No fix has been tried yet.
+# A waiver in one census showed another site's sums beside a second census
 
 **Who found it.** An independent test of the fixes (QJ5).
 
-**How it shows.** One census counts eight sites, and another five of them. Two sites leave the first, and the root waives them. Its next totals, less the other's, are those of the sixth site, which no waiver names.
+**How it showed.** One census counts eight sites, and another five of them. Two sites leave the first, and the root waives them. Its next totals, less the other's, are those of the sixth site, which no waiver names.
 
-**The cause.** [Studies of the same sums are compared](bug-sums-of-two-studies.md) when one starts, and not when a waiver changes its sites.
+**The cause.** [Studies of the same sums were compared](bug-sums-of-two-studies.md) when one started, and not when a waiver changed its sites. The check at the start also missed a waiver that came first, since it looked only at the other study's first totals.
 
-**What a fix would take.** The ledger would compare each set that a waiver allows with the other studies' sets, and refuse the waiver unless it names every site that would show.
+**The fix.** The ledger takes a waived site's part for known, and refuses the waiver unless it also names each site that the other studies' totals then give. The refusal lists those sites.
+A new study is compared with every set of a study that keeps its sites, and allows for its waivers that have not ended.
 
-**The test** is the last in [`test_censuses.py`](../python/tests/test_censuses.py).
+**The test** is the last in [`test_censuses.py`](../python/tests/test_censuses.py), which has all three orders.
+
+**The cost.** `status` names only the missing sites, so the root may have to sign twice.

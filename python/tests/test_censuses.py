@@ -4,7 +4,6 @@ import pytest
 
 import study
 from cluster import wait_for
-from known_issue import known_issue, promise
 
 
 @pytest.mark.parametrize("case", ["enrols later", "has not run", "stopped", "further sums", "regions"])
@@ -50,22 +49,41 @@ def test_no_census_starts_whose_total_could_give_one_sites_count(scripted, case)
     assert starts("same", sites, ("cases", "deaths"))
 
 
-@known_issue("waiver-between-censuses")
-def test_no_waiver_lets_a_census_differ_from_another_in_one_further_site(scripted):
+@pytest.mark.parametrize("order", ["census, waiver", "waiver, census", "waiver, version, census"])
+def test_no_waiver_lets_a_census_differ_from_another_in_one_further_site(scripted, order):
     scripted.open("task.add(cases=10 + site)", samples=[100] * 6)
 
-    def start(name: str, sites: int, rounds: int) -> None:
-        terms = {"name": name, "train": False, "rounds": rounds, "expected_training_s": 600, "quorum": 3}
+    def start(name: str, sites: int, rounds: int, quorum: int) -> str | None:
+        terms = {"name": name, "train": False, "rounds": rounds, "expected_training_s": 600, "quorum": quorum}
         terms |= {"sites": scripted.sites[:sites], "invite": sites, "sums": {"cases": {"limit": 99}}}
         study.write(scripted.folder, terms)
         scripted.run(f"study sign study.toml --root root --out {name}.json")
-        scripted.operate(f"study start study.toml --charter {name}.json")
+        return refusal(f"study start study.toml --charter {name}.json")
 
-    start("charter", sites=6, rounds=2)
+    def waive(*sites: str) -> str | None:
+        names, file = " --site ".join(sites), f"{len(sites)}.json"
+        scripted.run(f"study sign-waiver charter.json --at-version 1 --site {names} --root root --out {file}")
+        return refusal(f"study allow-retry {file} --study charter")
+
+    def refusal(command: str) -> str | None:
+        done = scripted.attempt(f"{command} --kit operator --timeout 300s")
+        return done.stderr if done.returncode else None
+
+    assert start("charter", sites=6, rounds=2, quorum=3) is None
     scripted.operate("study pause --at-version 1")
     scripted.start_agents(*scripted.sites)
     scripted.wait_for_version(1)
-    start("half", sites=3, rounds=1)
-    scripted.run("study sign-waiver charter.json --at-version 1 --site s4 --site s5 --root root --out w.json")
-    waived = scripted.attempt("study allow-retry w.json --study charter --kit operator --timeout 300s")
-    promise(waived.returncode != 0, "the next totals can give the count of s3, whom no waiver names")
+    assert scripted.audit("saved")[0]["sites"] == scripted.sites
+    if order == "census, waiver":
+        assert start("half", sites=3, rounds=1, quorum=3) is None
+        assert "add `--site s3`" in str(waive("s4", "s5"))
+        assert waive("s3", "s4", "s5") is None
+        return
+    assert waive("s4", "s5") is None
+    if "version" in order:
+        for site in "s4", "s5":
+            scripted.operate(f"roster revoke {site}")
+        scripted.operate("study resume")
+        scripted.wait_for_version(2)
+    assert "the same named sums" in str(start("half", sites=3, rounds=1, quorum=3))
+    assert start("same", sites=6, rounds=1, quorum=6) is None

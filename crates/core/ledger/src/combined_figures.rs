@@ -31,7 +31,8 @@ pub(crate) fn unexplained_records(
     rest.iter().all(|&it| it == 0).then(|| records.min(PRIME - records))
 }
 
-fn exposed<'a>(sets: impl Iterator<Item = &'a BTreeSet<u32>> + Clone) -> BTreeSet<u32> {
+/// The sites that are in some combination of these sets with at most one other site.
+pub(crate) fn exposed<'a>(sets: impl Iterator<Item = &'a BTreeSet<u32>> + Clone) -> BTreeSet<u32> {
     let sites = Vec::from_iter(BTreeSet::from_iter(sets.clone().flatten().copied()));
     let rows = sets.map(|set| sites.iter().map(|site| set.contains(site).into()).collect());
     let (mut exposed, mut by_rest) = (BTreeSet::new(), BTreeMap::new());

@@ -15,7 +15,7 @@ use wardround_secagg::retry::SiteSet;
 
 use crate::combined_figures::{exposes_more, unexplained_records};
 use crate::shown_figures::{Extent, Occasion, ShownFigures, keys};
-use crate::{Decision, Roster, Round, Studies, Study};
+use crate::{Decision, Enrolment, Roster, Round, Studies, Study};
 
 /// A figure is combined with at most so many earlier sets of sites. The work grows with their square.
 const MOST_COMBINED: usize = 32;
@@ -106,7 +106,7 @@ impl<'a> Comparison<'a> {
         let (charter, shown) = (&other.charter.body, other.shown_figures());
         // A study that trains nothing may have thousands of rounds in a row with the same sites.
         let mut last = None;
-        for earlier in other.evaluations_of(is_our_model) {
+        for earlier in other.evaluations_of(is_our_model, charter.name == self.charter.name) {
             let own_sites = match last {
                 Some((sites, known)) if sites == earlier.sites => known,
                 _ => own_sites((self.charter, &self.counted), (charter, earlier.sites), self.roster),
@@ -153,14 +153,21 @@ impl<'a> Comparison<'a> {
             self.weights.get(site).is_some_and(|&now| now.min(cap) != then.min(cap))
         });
         let reblurred = shown.rekeyed(occasion, &self.keys).filter(|&site| sites.contains(site));
+        let was_pooled = |site: &str| {
+            let is_counted =
+                |(name, it): (&Name, &Enrolment)| name.as_str() == site && sites.contains(it.number);
+            self.roster.sites().any(is_counted) && !has_site(&charter.shown_sites, site)
+        };
+        let is_pooled =
+            |site: &str| has_site(&self.counted, site) && !has_site(&self.charter.shown_sites, site);
         let has_few_new_records = |(name, ours, theirs): &(String, Extent, Extent)| {
             // A site may be pooled in one round, and shown by itself in the other.
             let now = self.metrics.by_site.iter().filter_map(|(site, it)| Some((site, it.records_of(name)?)));
             let (now, then) = (BTreeMap::from_iter(now), shown.all_own_records(name, occasion));
-            let own = [(&now, &then), (&then, &now)].map(|(one, other)| {
-                let only_once = one.iter().filter(|it| !other.contains_key(it.0));
-                only_once.map(|it| *it.1).fold(0, u64::saturating_add)
-            });
+            let newly_shown = now.iter().filter(|it| !then.contains_key(it.0) && was_pooled(it.0));
+            let newly_pooled = then.iter().filter(|it| !now.contains_key(it.0) && is_pooled(it.0));
+            let add = |all: u64, (_, &records): (_, &u64)| all.saturating_add(records);
+            let own = [newly_shown.fold(0, add), newly_pooled.fold(0, add)];
             let change = |[now, then]: [u64; 2]| {
                 Some(ours.records?.saturating_add(now).abs_diff(theirs.records?.saturating_add(then)))
             };
@@ -265,6 +272,10 @@ impl<'a> Comparison<'a> {
         let unshown = self.roster.sites().filter(|(name, _)| !self.shown_sites.contains(name));
         unshown.map(|(_, site)| site.number).filter(|&site| is_in(site)).collect()
     }
+}
+
+fn has_site(sites: &BTreeSet<Name>, site: &str) -> bool {
+    sites.iter().any(|name| name.as_str() == site)
 }
 
 fn are_few_sites(sites: usize) -> bool {

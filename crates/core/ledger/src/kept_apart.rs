@@ -12,7 +12,7 @@ use wardround_identity::{Digest, Name};
 use wardround_protocol::{Charter, Operation, Risk};
 use wardround_secagg::retry::SiteSet;
 
-use crate::combined_figures::exposes_more;
+use crate::combined_figures::exposed;
 use crate::{Command, Rejection, Roster, Studies, Study};
 
 impl Studies {
@@ -80,53 +80,156 @@ impl Studies {
     /// A study keeps to the sites of its own first totals. If it continues or repeats other studies, its charter must fix
     /// those sites, so that they can be compared with the others' now.
     pub(crate) fn check_sums_stay_apart(&self, new: &Charter, roster: &Roster) -> Result<(), Rejection> {
-        if !new.keeps_its_sites() || new.accepts(Risk::SameModel) {
+        if !must_keep_sums_apart(new) {
             return Ok(());
         }
         let digest = new.digest();
-        let (mut totals, mut overlapping) = (BTreeSet::<BTreeSet<&Name>>::new(), None);
-        for other in self.iter().filter(|it| {
-            it.digest != digest && it.charter.body.sums.0.keys().any(|name| new.sums.0.contains_key(name))
-        }) {
+        let (mut totals, mut waived, mut overlapping) = (Totals::new(), BTreeSet::new(), None);
+        for other in self.iter().filter(|it| it.digest != digest && share_a_sum(new, &it.charter.body)) {
             let terms = &other.charter.body;
-            let is_ours =
-                |model| model == new.first_model || self.comparisons.began_with_values_of(digest, model);
-            let names = |sites: &SiteSet| {
-                BTreeSet::from_iter(
-                    roster.sites().filter(|(_, it)| sites.contains(it.number)).map(|(name, _)| name),
-                )
-            };
-            let mut sets = BTreeSet::from_iter(other.sites_of_totals_at(is_ours).map(names));
-            if other.newest().hash == terms.first_model && is_ours(terms.first_model) && !other.is_finished()
-            {
-                let may_overlap = terms
-                    .members
-                    .sites
-                    .as_ref()
-                    .is_none_or(|it| it.iter().any(|site| new.members.has_site(site)));
-                match terms.fixed_sites() {
-                    Some(sites) => _ = sets.insert(sites.iter().collect()),
-                    None if may_overlap => return Err(Rejection::SameSums(other.name().clone())),
-                    None => {}
+            let is_ours = |model| self.is_first_model(model, new, digest);
+            if is_about_to_add_up(other) && is_ours(terms.first_model) && terms.fixed_sites().is_none() {
+                let sites = terms.members.sites.as_ref();
+                if sites.is_none_or(|it| it.iter().any(|site| new.members.has_site(site))) {
+                    return Err(Rejection::SameSums(other.name().clone()));
                 }
             }
-            if sets.iter().flatten().any(|site| new.members.has_site(site)) {
+            let mut sets = totals_at(other, is_ours, roster);
+            let free = if sets.is_empty() { BTreeSet::new() } else { free_sites(other, roster) };
+            if sets.iter().flatten().chain(&free).any(|site| new.members.has_site(site)) {
                 overlapping = Some(other.name());
             }
             totals.append(&mut sets);
+            waived.extend(free);
         }
-        let is_unsafe = |_: &&Name| new.fixed_sites().is_none_or(|own| exposes_a_site(&totals, own));
+        let exposes_a_site = |own: &BTreeSet<Name>| {
+            let with_own = Totals::from_iter(totals.iter().cloned().chain([own.iter().collect()]));
+            [&BTreeSet::new(), &waived]
+                .into_iter()
+                .any(|known| !exposed_sites(&with_own, known).is_subset(&exposed_sites(&totals, known)))
+        };
+        let is_unsafe = |_: &&Name| new.fixed_sites().is_none_or(exposes_a_site);
         overlapping.filter(is_unsafe).map_or(Ok(()), |other| Err(Rejection::SameSums(other.clone())))
+    }
+
+    /// A waiver lets its sites come or go, which shows their part of the totals. They then hide nobody in the difference
+    /// from another study's totals, so the waiver must also name the sites that this uncovers.
+    pub(crate) fn check_waiver_keeps_sums_apart(
+        &self,
+        study: &Study,
+        named: &[Name],
+        roster: &Roster,
+    ) -> Result<(), Rejection> {
+        let charter = &study.charter.body;
+        if named.is_empty() || !charter.keeps_its_sites() || charter.fixed_sites().is_some() {
+            return Ok(());
+        }
+        let own = totals_at(study, |_| true, roster);
+        let (mut totals, mut known, mut others) = (own.clone(), free_sites(study, roster), Vec::new());
+        known.extend(named);
+        for (other, mut sets) in self.totals_beside(study, roster) {
+            known.extend(free_sites(other, roster));
+            others.push(other.name().as_str());
+            totals.append(&mut sets);
+        }
+        let (shown_already, mut uncovered) = (exposed_sites(&totals, &BTreeSet::new()), BTreeSet::new());
+        loop {
+            // What the study's own totals show is left to its retry rule.
+            let more = &(&exposed_sites(&totals, &known) - &exposed_sites(&own, &known)) - &shown_already;
+            if more.is_empty() {
+                break;
+            }
+            uncovered.extend(more.iter().map(|&site| site.as_str()));
+            known.extend(more);
+        }
+        if uncovered.is_empty() {
+            return Ok(());
+        }
+        Err(Rejection::BeyondLimits(format!(
+            "this waiver could also show the named sums of {}, whom it does not name, beside the totals of {}. Wait for \
+             the missing sites, or have the root sign the waiver again, and add `--site {}`",
+            Vec::from_iter(uncovered.iter().copied()).join(", "),
+            others.join(", "),
+            Vec::from_iter(uncovered).join(" --site "),
+        )))
+    }
+
+    /// The studies that this one continues or repeats, or that do so with this one, each with the sites of its totals.
+    fn totals_beside<'a>(&'a self, study: &Study, roster: &'a Roster) -> Vec<(&'a Study, Totals<'a>)> {
+        let (mut found, mut is_later) = (Vec::new(), false);
+        for other in self.iter().filter(|it| share_a_sum(&study.charter.body, &it.charter.body)) {
+            if other.digest == study.digest {
+                is_later = true;
+                continue;
+            }
+            let later = if is_later { other } else { study };
+            let is_shared = |model| self.is_first_model(model, &later.charter.body, later.digest);
+            if !must_keep_sums_apart(&later.charter.body) {
+                continue;
+            } else if !is_later {
+                found.push((other, totals_at(other, is_shared, roster)));
+            } else if study.versions().iter().any(|it| is_shared(it.hash)) {
+                found.push((other, totals_at(other, |_| true, roster)));
+            }
+        }
+        found.retain(|(_, sets)| !sets.is_empty());
+        found
+    }
+
+    /// Whether this model has the values of the first one of the charter with this digest.
+    fn is_first_model(&self, model: Digest, charter: &Charter, digest: Digest) -> bool {
+        model == charter.first_model || self.comparisons.began_with_values_of(digest, model)
     }
 }
 
-/// Whether a total of the `new` sites, with the `earlier` ones, gives the part of one or two sites. They need not be enrolled.
-fn exposes_a_site(earlier: &BTreeSet<BTreeSet<&Name>>, new: &BTreeSet<Name>) -> bool {
-    let all = BTreeSet::from_iter(earlier.iter().flatten().copied().chain(new));
+/// The sets of sites over which named sums are added up. They need not be enrolled.
+type Totals<'a> = BTreeSet<BTreeSet<&'a Name>>;
+
+fn must_keep_sums_apart(charter: &Charter) -> bool {
+    charter.keeps_its_sites() && !charter.accepts(Risk::SameModel)
+}
+
+fn share_a_sum(one: &Charter, other: &Charter) -> bool {
+    one.sums.0.keys().any(|name| other.sums.0.contains_key(name))
+}
+
+fn is_about_to_add_up(study: &Study) -> bool {
+    study.newest().hash == study.charter.body.first_model && !study.is_finished()
+}
+
+/// The sites of the totals that a study has or is about to have at such a model. If it keeps its sites, its sums may be the
+/// same in every version, so all of them count.
+fn totals_at<'a>(study: &'a Study, is_the_model: impl Fn(Digest) -> bool, roster: &'a Roster) -> Totals<'a> {
+    let charter = &study.charter.body;
+    let mut totals: Totals =
+        if charter.keeps_its_sites() && study.versions().iter().any(|it| is_the_model(it.hash)) {
+            study.sites_of_all_totals().map(|it| names(it, roster)).collect()
+        } else {
+            study.sites_of_totals_at(&is_the_model).map(|it| names(it, roster)).collect()
+        };
+    if is_about_to_add_up(study) && is_the_model(charter.first_model) {
+        totals.extend(charter.fixed_sites().map(BTreeSet::from_iter));
+    }
+    totals
+}
+
+fn free_sites<'a>(study: &Study, roster: &'a Roster) -> BTreeSet<&'a Name> {
+    study.sites_free_to_change().flat_map(|it| names(it, roster)).collect()
+}
+
+fn names<'a>(sites: &SiteSet, roster: &'a Roster) -> BTreeSet<&'a Name> {
+    roster.sites().filter(|(_, it)| sites.contains(it.number)).map(|(name, _)| name).collect()
+}
+
+/// The sites whose part follows from these totals, alone or with one other's, for a reader who has those of the `known` ones.
+fn exposed_sites<'a>(totals: &Totals<'a>, known: &BTreeSet<&Name>) -> BTreeSet<&'a Name> {
+    let all = BTreeSet::from_iter(totals.iter().flatten().copied().filter(|site| !known.contains(site)));
+    let all = Vec::from_iter(all);
     let numbered = |sites: &BTreeSet<&Name>| {
         BTreeSet::from_iter(
             (0..).zip(&all).filter(|(_, site)| sites.contains(*site)).map(|(number, _)| number),
         )
     };
-    exposes_more(&Vec::from_iter(earlier.iter().map(numbered)), &numbered(&new.iter().collect()))
+    let sets = Vec::from_iter(totals.iter().map(numbered));
+    exposed(sets.iter()).into_iter().map(|number| all[number as usize]).collect()
 }

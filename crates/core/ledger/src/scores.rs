@@ -67,7 +67,7 @@ impl Scores {
         self.best_as_shown.map(|(version, _)| version)
     }
 
-    /// The versions that would be the best again if the last ways back were undone.
+    /// The versions that would be the best again, or have the best figure, if the last ways back were undone.
     pub fn given_up_bests(&self) -> impl Iterator<Item = u64> {
         self.given_up.iter().copied()
     }
@@ -123,7 +123,8 @@ impl Scores {
         (self.latest, self.patience, self.scored) = (None, Patience::default(), None);
         self.bests.retain(|&(it, _)| it <= version && !is_deleted(it));
         let Some(rule) = charter.best.as_ref().filter(|_| !format.is_8()) else { return };
-        self.given_up.extend(self.best.map(|(best, _)| best));
+        let bests = [self.best.map(|(best, _)| best), self.best_as_shown()];
+        self.given_up.extend(bests.into_iter().flatten());
         self.panel.go_back(copy, version);
         *self.best_as_shown = self.panel.best_as_shown(rule, |it| !is_deleted(it));
         // If the true best is lost, the few figures of format 8 alone could make the untrained model the best.

@@ -18,6 +18,7 @@ pub fn check(run: &Run, found: &mut Findings) {
     // For each step, its opened sums and the sites that waivers name.
     let mut sums: BTreeMap<u64, (Vec<WeightedSum>, BTreeSet<&str>)> = BTreeMap::new();
     let mut sealed: &[String] = &[];
+    let mut was_zero = false;
     let mut cap_of_version = BTreeMap::from([(0, u64::MAX)]);
     for (line, step, next_step) in eras::of(&run.log) {
         let (cap, seq) = (cap_of_step.get(&step).copied().unwrap_or(lowest), line.seq);
@@ -92,6 +93,7 @@ pub fn check(run: &Run, found: &mut Findings) {
             }
             Event::Opened { idle_sites, .. } => {
                 cap_of_step.insert(step, cap);
+                was_zero = idle_sites.last() == Some(&sealed.len());
                 let (opened, waived) = sums.entry(step).or_default();
                 let weights =
                     sealed.iter().filter_map(|site| Some((site.as_str(), cap.min(*accepted.get(site)?))));
@@ -126,7 +128,9 @@ pub fn check(run: &Run, found: &mut Findings) {
                     sums.entry(step).or_default().1.clear();
                     is_waived = false;
                 }
-                cap_of_version.insert(saved.version, cap);
+                // A fall of the cap for a sum of zeros binds no later step.
+                let before = cap_of_version.values().next_back().copied().filter(|_| was_zero);
+                cap_of_version.insert(saved.version, cap.max(before.unwrap_or(0)));
             }
             Event::Restored { version, from_version } => {
                 cap_of_version.extend(

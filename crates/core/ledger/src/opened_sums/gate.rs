@@ -105,9 +105,10 @@ impl OpenedSums {
         let counts = Vec::from_iter(era.terms.sums.iter_mut().map(count));
         let step = StepKind::of(&counts, era.opened.iter().map(|sites| sites.len()), charter);
         *self.last_step = step;
+        let frees_the_cap = self.next_origin().weight_cap != cap;
         let have_mattered =
             charter.has_exact_updates() && counts.len() > 1 && counts.iter().any(|&it| it > 0)
-                || clipping.is_some() && step != StepKind::Ordinary;
+                || clipping.is_some() && (step != StepKind::Ordinary || frees_the_cap);
         Ok(Admitted { idle_sites: if have_mattered { counts } else { Vec::new() }, clipped_evenly })
     }
 

@@ -242,8 +242,23 @@ impl OpenedSums {
         &self.era_of(index).opened
     }
 
+    /// The sites of the sums that were opened on any version.
+    pub fn all_opened(&self) -> impl Iterator<Item = &SiteSet> {
+        self.eras.distinct(0..self.eras.len()).flat_map(|era| &era.opened)
+    }
+
+    /// The sites of the waivers that have not ended yet.
+    pub fn waived(&self) -> impl Iterator<Item = &SiteSet> {
+        self.eras.distinct(0..self.eras.len()).map(|era| &era.exempt)
+    }
+
     pub fn is_in_newest_era(&self, index: usize) -> bool {
         self.era_number(index) == self.newest()
+    }
+
+    /// Whether the version at this index is in the newest era, and that has sums which bind no training round.
+    pub fn was_scored_in_newest_era(&self, index: usize) -> bool {
+        self.is_in_newest_era(index) && *self.era_of(index).scored > 0
     }
 
     /// The era of the version at this index of the study's list.
@@ -281,13 +296,12 @@ impl OpenedSums {
         recorded.map_or_else(|| self.likely_origin_of(index), |(_, &it)| it)
     }
 
-    /// The origin of a version that is made from the last sum. A fall of the cap for a sum of zeros binds no later step,
-    /// if an earlier one had a higher cap.
+    /// The origin of a version that is made from the last sum. A fall of the cap for a sum of zeros binds no later step.
     fn next_origin(&self) -> Origin {
         let (era, before) = (&self.eras[self.newest()], self.origin().weight_cap);
         let origin = era.last_sum();
         let has_fallen = capped(u32::MAX, origin.weight_cap) < capped(u32::MAX, before);
-        if has_fallen && self.newest() > 0 && !era.has_updates(origin.sum as usize) {
+        if has_fallen && !era.has_updates(origin.sum as usize) {
             Origin { weight_cap: before, ..origin }
         } else {
             origin

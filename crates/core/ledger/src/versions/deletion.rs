@@ -51,6 +51,8 @@ pub(super) struct Deletions {
 pub(crate) struct Needs {
     /// Those that are the study's result, or that it may have to go back to.
     pub versions: Vec<u64>,
+    /// Those that it needs if it goes on and undoes a way back. Only a deletion that was signed for its end takes them.
+    pub former_bests: Vec<u64>,
     pub is_finished: bool,
 }
 
@@ -145,7 +147,8 @@ impl Versions {
     /// The versions that are kept only because a backup lists them.
     pub(crate) fn given_up(&self, needs: &Needs, format: Format) -> BTreeSet<u64> {
         let Some(rule) = self.rule_in_force(needs) else { return BTreeSet::new() };
-        let is_needed = |version| rule.last > 0 && needs.versions.contains(&version);
+        let may_return = |version| rule.finished_at.is_none() && needs.former_bests.contains(&version);
+        let is_needed = |version| rule.last > 0 && (needs.versions.contains(&version) || may_return(version));
         let has_reason = |it| is_needed(it) || rule.keeps_for_good(it, format) || self.is_in_archive(it);
         self.deletions.spared.iter().copied().filter(|&version| !has_reason(version)).collect()
     }

@@ -287,6 +287,43 @@ fn a_newcomer_can_explain_any_gain_in_the_auroc() {
 }
 
 #[test]
+fn a_site_that_returns_wins_the_tie_only_while_the_model_improves() {
+    for (last, expected) in [(737, 2), (790, 4)] {
+        let rig = with_a_small_unit(&[(5, 520), (4, 713), (4, 782), (4, last), (5, 900)]);
+        assert_eq!(best(&rig), expected);
+    }
+}
+
+#[test]
+fn a_proven_gain_wins_whatever_the_newcomers_are_called() {
+    for first in [0, 2, 7] {
+        let rule = study(&with_patience(9)).charter.body.best.clone();
+        let mut rig = Rig::signed(15, 8, |it| it.best = rule);
+        amend(&mut rig, |settings| settings.rounds = 9);
+        for (sites, figure) in [(first..first + 8, 1.0), (first..first + 8, 0.8), (0..15, 0.2)] {
+            let metrics = Metrics { records: 100 * sites.len() as u64, ..loss(figure) };
+            rig.seal_with(sites);
+            rig.play_until(Stage::Unmask);
+            let new = rig.send_releases(0..15).numbered_version();
+            rig.order(Decision::Save(edited(new, |it| it.metrics = Some(metrics))));
+        }
+        assert_eq!(best(&rig), 2, "{first}");
+    }
+}
+
+#[test]
+fn single_dips_do_not_add_up_while_the_sites_that_are_left_improve() {
+    let rounds = [(5, 2.0), (5, 1.6), (4, 5.0), (4, 5.1), (4, 4.8), (4, 4.9), (4, 4.6), (4, 4.7)];
+    let mut rig = after_figures(Some(2), &[]);
+    for round in rounds {
+        report(&mut rig, &[round]);
+        assert!(!study(&rig).has_patience_run_out());
+    }
+    report(&mut rig, &[(4, 4.55)]);
+    assert!(study(&rig).has_patience_run_out());
+}
+
+#[test]
 fn a_leaver_does_not_hold_back_an_auroc_or_a_percentage() {
     for (metric, figures) in [("auroc", [0.8, 0.81, 0.69, 0.7]), ("loss", [80.0, 81.0, 75.0, 76.0])] {
         let rule =
@@ -337,6 +374,63 @@ fn undoing_a_way_back_makes_the_same_version_the_best_again() {
     restore(&mut rig, 1);
     report(&mut rig, &[(7, 0.9)]);
     assert!(best(&rig) == 1 && !kept(&rig).contains(&4));
+}
+
+#[test]
+fn undoing_a_way_back_still_finds_the_version_with_the_best_figure_as_it_is() {
+    let mut rig = after_figures(None, &[]);
+    retain(&mut rig, |it| (it.last, it.versions) = (2, [2].into()));
+    report(&mut rig, &[(5, 3.0), (5, 2.0), (5, 2.9), (4, 1.0), (4, 0.8), (4, 0.6), (4, 0.7), (4, 0.7)]);
+    assert_eq!((best(&rig), kept(&rig)), (1, vec![1, 2, 5, 7, 8]));
+    restore(&mut rig, 2);
+    restore(&mut rig, 8);
+    report(&mut rig, &[(4, 0.7)]);
+    assert!(kept(&rig).contains(&5), "{:?}", kept(&rig));
+    restore(&mut rig, 2);
+    rig.steer(Steering::AllowRetry(rig.waiver(&[0, 1, 2, 3, 4])));
+    report(&mut rig, &[(5, 2.9)]);
+    assert!(!kept(&rig).contains(&5));
+}
+
+#[test]
+fn once_the_best_is_lost_no_version_beats_an_earlier_one_that_its_own_sites_prefer() {
+    let mut rig = after_figures(None, &[]);
+    retain(&mut rig, |it| (it.last, it.versions) = (2, [0, 2, 3].into()));
+    save(&mut rig, None);
+    report(&mut rig, &[(4, 0.1), (7, 0.5)]);
+    restore(&mut rig, 0);
+    rig.steer(Steering::AllowRetry(rig.waiver(&[0, 1, 2, 3, 4, 5, 6])));
+    report(&mut rig, &[(7, 0.9)]);
+    restore(&mut rig, 3);
+    report(&mut rig, &[(7, 0.6)]);
+    assert_eq!((best(&rig), kept(&rig).contains(&1)), (2, false));
+}
+
+#[test]
+fn a_stop_after_going_back_spares_the_former_best_until_the_root_deletes_it() {
+    let mut rig = after_figures(None, &[]);
+    retain(&mut rig, |it| (it.last, it.versions) = (2, [1].into()));
+    report(&mut rig, &[0.9, 0.8, 0.6, 0.3, 0.1, 0.4, 0.5].map(|it| (4, it)));
+    restore(&mut rig, 1);
+    rig.steer(Steering::Stop);
+    assert_eq!(kept(&rig), [1, 4, 6, 7, 8]);
+    retain(&mut rig, |it| (it.last, it.finished_at, it.signed_at.0) = (2, Some(8), it.signed_at.0 + 1));
+    assert_eq!(kept(&rig), [1, 7, 8]);
+}
+
+#[test]
+fn a_model_that_repeated_steps_make_again_is_kept_apart_from_its_scoring_round() {
+    for (sites, is_shown) in [(5, false), (6, true)] {
+        let mut rig = under_rule(Rig::signed, None, 1);
+        report(&mut rig, &[(6, 0.9)]);
+        rig.seal_with(0..6);
+        score(&mut rig, 0.8);
+        amend(&mut rig, |settings| settings.rounds = 9);
+        restore(&mut rig, 0);
+        rig.steer(Steering::AllowRetry(rig.waiver(&[])));
+        report(&mut rig, &[(6, 0.9), (sites, 0.8)]);
+        assert_eq!(study(&rig).metrics().unwrap().loss.is_some(), is_shown);
+    }
 }
 
 #[test]
@@ -393,6 +487,14 @@ fn an_easy_sample_of_sites_does_not_choose_the_best_version() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: best-of-other-sites")]
+fn a_small_unit_that_leaves_with_most_of_the_cases_does_not_hold_the_best_version_back() {
+    // Each version gains 0.01 on any set of sites.
+    let rig = with_a_small_unit(&[(5, 860), (5, 870), (4, 750), (4, 760), (4, 770), (4, 780)]);
+    assert!(best(&rig) == 5, "known issue: best-of-other-sites: version {} is the best", best(&rig));
+}
+
+#[test]
 fn a_target_that_the_last_round_reaches_does_not_hold_up_the_scoring() {
     let mut rig = with_patience(1);
     amend(&mut rig, |settings| settings.target = Target { loss_millionths: Some(1), ..Target::default() });
@@ -410,6 +512,23 @@ fn with_patience(rounds: u64) -> Rig {
 fn after_figures(patience: Option<u32>, rounds: &[(usize, f64)]) -> Rig {
     let mut rig = under_rule(Rig::signed, patience, 100);
     report(&mut rig, rounds);
+    rig
+}
+
+/// Each round counts so many sites, with this AUROC in thousandths. The fifth has few records, but lifts it by over 0.1.
+fn with_a_small_unit(rounds: &[(usize, u32)]) -> Rig {
+    let rule =
+        BestRule { metric: "auroc".into(), site: None, mode: Mode::Max, patience: None, min_delta: 0.0 };
+    let mut rig = Rig::signed(INVITED, QUORUM, |it| it.best = Some(rule));
+    amend(&mut rig, |settings| settings.rounds = 99);
+    for &(sites, auroc) in rounds {
+        let records = if sites == 5 { 8400 } else { 8000 };
+        let mut metrics = Metrics { records, auroc_millionths: Some(1000 * auroc), ..loss(0.5) };
+        metrics.provenance.as_mut().unwrap().sites.insert("auroc".into(), 4);
+        rig.seal_with(0..sites);
+        open_sum(&mut rig);
+        rig.order(Decision::Save(edited(rig.numbered_version(), |it| it.metrics = Some(metrics))));
+    }
     rig
 }
 

@@ -191,6 +191,22 @@ fn a_fall_for_a_sum_without_updates_does_not_outlast_that_sum() {
     }
 }
 
+#[test]
+fn nor_does_one_for_a_first_step_of_zeros() {
+    const WEIGHTS: [u32; 7] = [80, 2, 2, 2, 2, 2, 2];
+    for (blurs, steps) in [(false, 1), (true, 1), (true, 2)] {
+        let mut rig = long_study(7, 4, |charter| charter.blur.extend(blurs.then(|| "*".into())));
+        let usual = std::mem::take(&mut rig.update);
+        for _ in 0..steps {
+            assert!((0..3).any(|_| saves(&mut rig, &WEIGHTS, 0..5)));
+        }
+        assert_eq!(cap(&rig), Some(2));
+        rig.update = usual;
+        assert!((0..3).any(|_| saves(&mut rig, &WEIGHTS, 0..7)));
+        assert_eq!((cap(&rig), flaw_in_the_log(&mut rig)), (None, None), "{blurs}, {steps}");
+    }
+}
+
 /// The cap could not fall again without a waiver for all sites.
 #[test]
 fn with_named_sums_a_site_that_may_not_be_counted_does_not_bring_the_cap_back() {

@@ -102,6 +102,25 @@ fn nor_do_the_new_records_of_a_site_that_is_shown_both_times() {
 }
 
 #[test]
+fn nor_does_a_shown_site_that_is_new_or_whose_own_figures_are_hidden() {
+    let own = |site, records| (name(site).to_string(), metrics(1, records).into());
+    for (sites, more, expected) in [(7, 1, 0), (8, 1, 0), (7, 0, 2), (8, 0, 2)] {
+        let one = Metrics { by_site: (7..sites).map(|site| own(site, 100)).collect(), ..metrics(7, 700) };
+        let two = Metrics {
+            by_site: [own(6, 100 + more), own(7, 102 + 50 * u64::from(sites == 7))].into(),
+            ..metrics(6, 600)
+        };
+        for both in [[(sites, one.clone()), (8, two.clone())], [(8, two), (sites, one)]] {
+            let mut rig = for_many_rounds(Rig::signed(12, 4, |it| it.shown_sites = [name(7)].into()));
+            assert_eq!(
+                both.map(|(sites, it)| save(&mut rig, 0..sites, 0, it).shown().count()),
+                [2, expected]
+            );
+        }
+    }
+}
+
+#[test]
 fn the_blur_of_an_earlier_count_is_not_taken_for_new_records() {
     assert_eq!(shown_after_a_blur_of(2, 0), 2);
 }

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use wardround_fixtures::CurrentStudy;
 use wardround_identity::codec;
-use wardround_ledger::{Backup, Command, Outcome};
+use wardround_ledger::{Backup, Command, Decision, Outcome};
 use wardround_protocol::release::formats;
-use wardround_protocol::{Event, Operation, Stage, Steering, Version};
+use wardround_protocol::{AbortReason, Event, Operation, Stage, Steering, Version};
 
 use crate::retries::{save_a_version, waiver_after_backup};
 use crate::rig::*;
@@ -32,6 +32,20 @@ fn no_number_is_used_twice_whichever_backups_are_restored_in_whatever_order() {
         _ => None,
     }));
     assert_eq!((saved.len(), BTreeSet::from_iter(&saved).len()), (7, 7));
+}
+
+#[test]
+fn a_study_of_sums_waits_for_its_sites_until_it_has_a_version_whatever_its_rounds_number() {
+    let mut rig = Rig::signed(5, 4, |charter| {
+        charter.sums = serde_json::from_str(r#"{"patients": {"limit": 1000.0, "shape": []}}"#).unwrap();
+    });
+    let backup = Backup::of(&rig.ledger);
+    rig.play_until(Stage::Keys);
+    rig.order(Decision::Abort(AbortReason::TooFewKeys));
+    assert!(Leader::new(0..4).next(&rig).0 >= 30_000);
+    restore(&mut rig, &backup);
+    waive(&mut rig);
+    assert_eq!([4, 5].map(|online| Leader::new(0..online).next(&rig).0), [30_000, 0]);
 }
 
 #[test]

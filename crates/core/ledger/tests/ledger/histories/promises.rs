@@ -292,7 +292,7 @@ impl Promises {
             ),
             (
                 Promise::KeepsTheBest,
-                rule.last > 0 && !self.course.is_finished && self.ranking.given_up.contains(&version),
+                rule.last > 0 && rule.finished_at.is_none() && self.ranking.given_up.contains(&version),
             ),
             (Promise::KeepsTheTarget, rule.last > 0 && self.versions[&version].has_met_a_target),
             (

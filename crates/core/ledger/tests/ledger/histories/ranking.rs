@@ -74,6 +74,9 @@ impl Ranking {
             .skip(1)
             .all(|it| new.value < it.value || (new.is_measured && it.sites != new.sites));
         self.misses += u32::from((new.is_measured || is_sampled) && !is_a_record);
+        if is_a_record && self.line.last_chunk().is_some_and(|[before, _]| before.sites == new.sites) {
+            self.misses = 0;
+        }
         if self.to_beat.is_none_or(|to_beat| new.score() < to_beat) {
             (self.to_beat, self.misses) = (Some(new.score()), 0);
         }
@@ -91,6 +94,7 @@ impl Ranking {
 
     pub fn go_back(&mut self, newest: u64, to: u64, is_deleted: impl Fn(u64) -> bool) {
         self.given_up.extend(self.best());
+        self.given_up.extend(self.best_as_shown());
         self.left_lines.insert(newest, std::mem::take(&mut self.line));
         let (_, line) = self.left_lines.range(to..).next().unwrap();
         let ancestors = line.iter().filter(|it| it.version <= to).cloned();
@@ -134,6 +138,10 @@ impl Ranking {
             let (best, since) = (&self.line[at], &self.line[at..]);
             if let Some(same) = since.iter().rfind(|it| it.sites == new.sites) {
                 (new.offset, new.is_measured) = (same.next_offset.unwrap_or(same.offset), true);
+                let first = since.iter().find(|it| it.sites == new.sites).unwrap();
+                if first.is_ranked && first.value < value && first.offset > new.offset {
+                    (new.next_offset, new.offset) = (Some(new.offset), first.offset);
+                }
             } else {
                 let own = self.line.iter().filter(|it| it.sites == new.sites).map(|it| it.value);
                 let least_offset = best.score() - own.fold(f64::INFINITY, f64::min);
@@ -149,7 +157,9 @@ impl Ranking {
                 new.is_ranked = !self.line.iter().rev().take(6).any(|it| it.is_measured);
                 let most = self.line.iter().rev().take(6).map(|it| it.sites.len()).max().unwrap();
                 new.is_ranked |= new.sites.len() == best.sites.len() && new.sites.len() >= most;
-                let has_returned = least_offset.is_finite() && new.sites.len() > best.sites.len();
+                let is_improving = last.score() <= best.score();
+                let has_returned =
+                    is_improving && least_offset.is_finite() && new.sites.len() > best.sites.len();
                 if !new.is_ranked && has_returned && (value + baseline - best.score()).abs() < TIE / 10.0 {
                     (new.offset, new.is_ranked) = (baseline - TIE, true);
                 }
