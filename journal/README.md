@@ -449,6 +449,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [After a restore, a series' agents stayed with a later run](bug-series-stays-with-a-later-run.md)
 - [After a restore, a study of named sums left a slightly late site out for good](bug-restore-skips-the-gathering.md)
 - [After a way back is undone, a study of sums kept the sites of another sum](bug-kept-sites-of-another-sum.md)
+- [Sites that had missed a forgotten sum freed its model, which showed a heavy site](bug-unaware-sites-free-a-model.md)
 - [After an outage, a site's upload overtook its work note](bug-offer-overtakes-the-note.md)
 - [After going back, a forest's study could finish without all its trees](bug-forest-ends-short.md)
 - [After going back, a study with named sums asked for a waiver that could not help it](bug-waiver-omits-a-kept-site.md)
@@ -662,7 +663,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [Updates with few values can still be read in some cases](bug-blur-leaves-traces.md)
 - [Versions and the log are lost if every copy of them is](bug-every-copy-lost.md)
 - [While the cap on weights may not fall, an idle site can have every round aborted](bug-idle-site.md)
-- [With a low quorum, sites refuse the last version of a study that was stopped in mid-round](bug-stop-blocks-next-study.md)
+- [With a low quorum or very unequal weights, sites refuse the last version of a study that was stopped in mid-round](bug-stop-blocks-next-study.md)
 - [With exact metrics, a hidden count can sometimes be worked out](bug-hidden-count-follows.md)
 - [With named sums, one site can have every round aborted](bug-one-site-disagrees.md)
 - [With noise, a needed site that loses its state in two spoiled rounds needs an operator](bug-state-lost-twice.md)

@@ -117,7 +117,7 @@ def sites_that_refuse_the_first_model(scripted: Scripted, sites: list[str]) -> s
     return refusing()
 
 
-@pytest.mark.parametrize(("sites", "quorum"), [(3, 3), (4, 4), (5, 4), (6, 4), (7, 4), (12, 8)])
+@pytest.mark.parametrize(("sites", "quorum"), [(3, 3), (4, 4), (5, 4), (6, 5), (7, 5), (12, 8)])
 def test_a_study_starts_from_the_last_version_of_one_that_was_stopped_in_mid_round(scripted, sites, quorum):
     begin_a_round_that_waits(scripted, sites, quorum)
     stop_and_wait(scripted)
@@ -138,8 +138,9 @@ def test_so_it_does_if_the_agents_were_ended_before_the_study(scripted, sites, q
 
 
 @known_issue("stop-blocks-next-study")
-def test_so_it_does_if_the_quorum_was_low(scripted):
-    begin_a_round_that_waits(scripted, 8, 5)
+@pytest.mark.parametrize(("sites", "quorum"), [(6, 4), (8, 5)])
+def test_so_it_does_if_the_quorum_was_low(scripted, sites, quorum):
+    begin_a_round_that_waits(scripted, sites, quorum)
     stop_and_wait(scripted)
     refusing = sites_that_refuse_the_first_model(scripted, scripted.sites)
     promise(not refusing, "the sites withdrew, although no sum was opened on that model")
@@ -218,6 +219,48 @@ def test_the_sites_still_refuse_a_model_whose_opened_sum_was_lost_with_the_clust
     scripted.start_agents(*scripted.sites[:3], options="--study second")
     wait_for(lambda: scripted.audit("withdrew") or scripted.audit("accepted"), "the second study's round")
     assert not scripted.audit("accepted"), "the sites sent a second update for that model"
+    assert {line["cause"] for line in scripted.audit("withdrew")} == {"same_model"}
+
+
+@pytest.mark.parametrize(
+    ("samples", "unaware"), [([200, 200, 1500, 30, 30, 30], ["s0", "s1"]), ([400, 400, 3000, 30, 30], ["s0"])]
+)
+def test_sites_that_missed_a_forgotten_sum_keep_its_model_if_they_hid_a_heavy_site(
+    scripted, samples, unaware
+):
+    waits = f'task.study == "test" and site >= {len(unaware)} and not os.path.exists("notes/go")'
+    held = f'while {waits}: __import__("time").sleep(0.1)\nif task.study == "test" and site >= 4: continue'
+    scripted.open(f"{SMALL_STEPS}\n{held}", samples=[*samples, 30])
+    *sites, newcomer = scripted.sites
+    assert scripted.sign(sites=sites, invite=len(sites), quorum=4, clip_norm="none")
+    scripted.operate("study start study.toml --charter charter.json")
+    scripted.operate("study pause")
+    scripted.start_agents(*sites)
+    wait_for(lambda: scripted.status()["sites_online"] == len(sites), "the sites")
+    wait_for(lambda: (scripted.ask_afresh(3, "status") or {}).get("paused"), "node 3 to have the study")
+    wait_for((scripted.folder / "data-3/models" / scripted.versions()[0]).exists, "its first model")
+    first = scripted.model(0)
+    scripted.end("node-3")
+    scripted.allow(1)
+    wait_for(lambda: len(scripted.audit("accepted")) == len(unaware), "the first uploads")
+    scripted.end(*unaware)
+    scripted.write("notes/go", "")
+    wait_for(lambda: scripted.audit("saved"), "the version")
+    scripted.end(*sites)
+    scripted.lose(1, 2)
+    scripted.accept_loss(1, 2)
+    scripted.forget_versions("operator")
+    for node in NODES:
+        scripted.start_node(node, "--trust-disk" if node == 3 else "")
+    scripted.operate("cluster wait")
+    scripted.operate("study stop")
+    for site in sites:
+        (scripted.folder / f"{site}.state").rename(scripted.folder / f"{site}.pilot")
+    sign_second(scripted, first, accepted_risks=["dominant_site"])
+    scripted.attempt(START, check=True)
+    scripted.start_agents(*[*unaware, "s4", newcomer][:3], options="--study second")
+    wait_for(lambda: scripted.audit("withdrew") or scripted.audit("saved"), "the second study's round")
+    assert not scripted.audit("saved"), "the sites sent a second update for that model"
     assert {line["cause"] for line in scripted.audit("withdrew")} == {"same_model"}
 
 

@@ -2,16 +2,14 @@
 //!
 //! The cluster's word is not enough for that, since it may have lost the end of its log. But no sum opens unless most holders
 //! release shares for it. So a site frees the model only if it was a holder in each round on it, and was never asked for those
-//! shares. If a forgotten sum was opened after all, the sites that released go on refusing the model, and they are too many for
-//! a difference of two sums to show one of them.
+//! shares. If a forgotten sum was opened after all, the sites that released go on refusing the model, and their weights are
+//! too even for a difference of two sums to show one of them.
 
 use std::sync::Arc;
 
 use wardround_identity::Digest;
+use wardround_plan::is_lopsided;
 use wardround_protocol::{Committee, Holding, SiteEvent, SiteEvents};
-
-/// The retry rule's least number of sites in a difference of two sums.
-const LEAST_DIFFERING_SITES: u32 = 3;
 
 /// What the agent has itself heard of the rounds on one model since it started.
 #[derive(Default)]
@@ -70,15 +68,19 @@ impl Unopened {
     fn has_enough_witnesses(&self, holding: &Holding) -> bool {
         self.committee.as_ref().is_some_and(|committee| {
             let members = holding.cohort.members.iter();
+            let weights = members.clone().map(|it| holding.context.capped(it.dealing.body.weight));
             let others = members.filter(|it| committee.holder_index_of(it.site()).is_none()).count() as u32;
             let spare_holders = committee.size().saturating_sub(committee.threshold(self.colluders));
-            hides_each_site(holding.context.quorum, others + spare_holders)
+            hides_each_site(weights.collect(), holding.context.quorum, others + spare_holders)
         })
     }
 }
 
-/// Whether a sum of `quorum` sites differs enough from any other that shares only the `unaware` ones with it. Every sum has at
-/// least three sites, and so has every difference of one study's sums. So one that shares fewer has sites of its own too.
-fn hides_each_site(quorum: u32, unaware: u32) -> bool {
-    quorum.saturating_sub(unaware) + LEAST_DIFFERING_SITES.saturating_sub(unaware) >= LEAST_DIFFERING_SITES
+/// Whether every sum of `quorum` sites with these weights still hides each of them once `unaware` ones are taken off it.
+fn hides_each_site(mut weights: Vec<u32>, quorum: u32, unaware: u32) -> bool {
+    weights.sort_unstable();
+    // At worst the heaviest is left with the lightest.
+    let heaviest = weights.pop();
+    weights.truncate(quorum.saturating_sub(unaware + 1) as usize);
+    !is_lopsided(weights.into_iter().chain(heaviest))
 }
