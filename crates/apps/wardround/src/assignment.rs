@@ -1,12 +1,12 @@
 //! Which of a hospital's approvals an agent works for, given its `--study` and its state folder. `doctor` asks the same.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Result, ensure};
 use wardround_identity::{Approval, Approvals, Kit, Name};
 use wardround_site::{charter_served_by, check_state_owner, is_state_folder};
 
-use crate::state_folders;
+use crate::state_folders::{self, folder_of_run};
 
 pub enum Assignment {
     Study(Approval),
@@ -38,10 +38,6 @@ impl Assignment {
         );
         Ok(Self::Series(name.clone()))
     }
-}
-
-pub fn folder_of_run(state: &Path, run: &Name) -> PathBuf {
-    state.join(run.as_str())
 }
 
 /// The approved study that this state folder already serves. Approving a later one must not keep a service from restarting.

@@ -16,8 +16,6 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Approval, Name, open_in_kit};
 use wardround_site::{has_trained_for, has_worked_for, is_state_folder};
 
-use crate::assignment::folder_of_run;
-
 #[derive(PartialEq, Serialize, Deserialize)]
 pub struct StateFolder {
     pub study: Name,
@@ -44,6 +42,10 @@ pub struct Seen {
 }
 
 const FILE: &str = "state-folders.jsonl";
+
+pub fn folder_of_run(state: &Path, run: &Name) -> PathBuf {
+    state.join(run.as_str())
+}
 
 pub fn in_kit(kit: &Path) -> io::Result<Vec<StateFolder>> {
     match fs::read_to_string(kit.join(FILE)) {

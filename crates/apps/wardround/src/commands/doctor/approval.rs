@@ -10,8 +10,9 @@ use wardround_site::check_state_owner;
 use wardround_site::policy::Policy;
 
 use super::{Args, Finding};
-use crate::assignment::{Assignment, folder_of_run};
+use crate::assignment::Assignment;
 use crate::commands::study::signed_terms;
+use crate::state_folders::folder_of_run;
 
 const APPROVE: &str =
     "Get the study's charter from the alliance, and read it with `wardround approve --show`.";

@@ -20,11 +20,11 @@ use wardround_site::policy::Policy;
 use wardround_site::vitals::Vitals;
 use wardround_site::{Agent, Stopped, check_state_owner};
 
-use crate::assignment::{Assignment, folder_of_run};
+use crate::assignment::Assignment;
 use crate::confined_trainer::{self, Recipe};
 use crate::left_studies;
 use crate::spent_by_the_log::charge_forgotten_uploads;
-use crate::state_folders::{self, StateFolder};
+use crate::state_folders::{self, StateFolder, folder_of_run};
 
 #[derive(clap::Args)]
 pub struct Args {

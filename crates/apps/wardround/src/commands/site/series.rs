@@ -18,8 +18,7 @@ use wardround_protocol::Status;
 use wardround_site::{Stopped, has_worked_for};
 
 use super::ended_runs::EndedRuns;
-use crate::assignment::folder_of_run;
-use crate::state_folders::{self, HasAnAgent};
+use crate::state_folders::{self, HasAnAgent, folder_of_run};
 
 /// How often an agent asks whether a run has been started.
 const ASK_EVERY: Duration = Duration::from_secs(5);
