@@ -449,7 +449,6 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [After a restore, a series' agents stayed with a later run](bug-series-stays-with-a-later-run.md)
 - [After a restore, a study of named sums left a slightly late site out for good](bug-restore-skips-the-gathering.md)
 - [After a way back is undone, a study of sums kept the sites of another sum](bug-kept-sites-of-another-sum.md)
-- [Sites that had missed a forgotten sum freed its model, which showed a heavy site](bug-unaware-sites-free-a-model.md)
 - [After an outage, a site's upload overtook its work note](bug-offer-overtakes-the-note.md)
 - [After going back, a forest's study could finish without all its trees](bug-forest-ends-short.md)
 - [After going back, a study with named sums asked for a waiver that could not help it](bug-waiver-omits-a-kept-site.md)
@@ -654,6 +653,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [Some caps on weights never rise again](bug-cap-stays-low.md)
 - [The monitoring port names the studies, and an export shows other studies' pace](bug-studies-show-to-outsiders.md)
 - [The retry of an aborted sum can show how a site's records have changed](bug-retry-shows-records.md)
+- [After a forced start, sites that missed a lost sum with idle sites can join a second one](bug-unaware-sites-free-a-model.md)
 - [The time at which a site comes online is outside its epsilon](bug-outside-epsilon.md)
 - [The waiver that ends a wait for a missing site shows that site's update](bug-waiver-shows-update.md)
 - [Tied weights that start as a constant, and have no note, can drift apart, or use up the clip](bug-ties-unnoticed.md)

@@ -222,17 +222,14 @@ def test_the_sites_still_refuse_a_model_whose_opened_sum_was_lost_with_the_clust
     assert {line["cause"] for line in scripted.audit("withdrew")} == {"same_model"}
 
 
-@pytest.mark.parametrize(
-    ("samples", "unaware"), [([200, 200, 1500, 30, 30, 30], ["s0", "s1"]), ([400, 400, 3000, 30, 30], ["s0"])]
-)
-def test_sites_that_missed_a_forgotten_sum_keep_its_model_if_they_hid_a_heavy_site(
-    scripted, samples, unaware
-):
+def repeat_a_forgotten_sum(scripted: Scripted, samples, quorum, unaware, idle=()) -> None:
+    """The `unaware` sites miss a sum's opening, and join a second study once the cluster has forgotten it."""
     waits = f'task.study == "test" and site >= {len(unaware)} and not os.path.exists("notes/go")'
-    held = f'while {waits}: __import__("time").sleep(0.1)\nif task.study == "test" and site >= 4: continue'
-    scripted.open(f"{SMALL_STEPS}\n{held}", samples=[*samples, 30])
+    held = f'while {waits}: __import__("time").sleep(0.1)'
+    absent = f'if task.study == "test" and site >= {quorum}: continue'
+    scripted.open(f"if site not in {idle}: {SMALL_STEPS}\n{held}\n{absent}", samples=[*samples, 30])
     *sites, newcomer = scripted.sites
-    assert scripted.sign(sites=sites, invite=len(sites), quorum=4, clip_norm="none")
+    assert scripted.sign(sites=sites, invite=len(sites), quorum=quorum, clip_norm="none")
     scripted.operate("study start study.toml --charter charter.json")
     scripted.operate("study pause")
     scripted.start_agents(*sites)
@@ -260,8 +257,23 @@ def test_sites_that_missed_a_forgotten_sum_keep_its_model_if_they_hid_a_heavy_si
     scripted.attempt(START, check=True)
     scripted.start_agents(*[*unaware, "s4", newcomer][:3], options="--study second")
     wait_for(lambda: scripted.audit("withdrew") or scripted.audit("saved"), "the second study's round")
+
+
+@pytest.mark.parametrize(
+    ("samples", "unaware"), [([200, 200, 1500, 30, 30, 30], ["s0", "s1"]), ([400, 400, 3000, 30, 30], ["s0"])]
+)
+def test_sites_that_missed_a_forgotten_sum_keep_its_model_if_they_hid_a_heavy_site(
+    scripted, samples, unaware
+):
+    repeat_a_forgotten_sum(scripted, samples, 4, unaware)
     assert not scripted.audit("saved"), "the sites sent a second update for that model"
     assert {line["cause"] for line in scripted.audit("withdrew")} == {"same_model"}
+
+
+@known_issue("unaware-sites-free-a-model")
+def test_so_they_do_if_they_hid_the_only_other_site_that_moved(scripted):
+    repeat_a_forgotten_sum(scripted, [100] * 9, 6, ["s0", "s1", "s2"], idle=(4, 5))
+    promise(not scripted.audit("saved"), "the sites sent a second update for that model")
 
 
 def test_a_series_whose_runs_share_their_values_is_not_signed(alliance):
