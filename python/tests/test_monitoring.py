@@ -5,6 +5,7 @@ import math
 import os
 import re
 import subprocess
+from functools import partial
 
 import numpy as np
 import pytest
@@ -16,6 +17,7 @@ from agent import ROOT
 from alliance import command, free_port
 from cluster import Cluster, wait_for
 from known_issue import known_issue, promise
+from scripted import SMALL_STEPS
 from watched import LOSS, RECORDS, STEP, advance, ask, fetch, watched
 
 MONITORING = ROOT / "deploy/monitoring"
@@ -53,8 +55,12 @@ def probe(cluster: Cluster, node: int, path: str) -> tuple[int, str]:
 
 
 def samples(cluster: Cluster, node: int) -> dict[str, float]:
+    return samples_in(probe(cluster, node, "metrics")[1])
+
+
+def samples_in(metrics: str) -> dict[str, float]:
     """By name and label values, as in `refusals_total watched late`."""
-    families = text_string_to_metric_families(probe(cluster, node, "metrics")[1])
+    families = text_string_to_metric_families(metrics)
     return {
         " ".join([sample.name.removeprefix("wardround_"), *sample.labels.values()]): sample.value
         for family in families
@@ -131,6 +137,35 @@ def test_the_room_that_is_still_needed_counts_a_frozen_base_only_once(alliance):
 
     # Versions share the base in whole chunks of 256 KiB.
     assert wait_for(bytes_to_come, "the study") < 100 * 2**18
+
+
+def test_every_node_counts_and_logs_an_inquest(scripted, monkeypatch):
+    """One honest site's spike wraps the sum, and the inquest blames nobody."""
+    ports, start_node = {node: free_port() for node in NODES}, scripted.start_node
+    monkeypatch.setattr(
+        scripted, "start_node", lambda node: start_node(node, f"--monitor 127.0.0.1:{ports[node]}")
+    )
+    scripted.node_environment = {"WARDROUND_LOG_FORMAT": "json", "WARDROUND_LOG": "warn"}
+    scripted.open(SMALL_STEPS + '\nif site == 0 and task.version == 3: new["w"][:8] += 0.9')
+    # A node counts only what happens once it has caught up.
+    wait_for(lambda: all(fetch(f"http://127.0.0.1:{it}/readyz")[0] == 200 for it in ports.values()), "nodes")
+    scripted.play(4, {"w": np.zeros(120_000, np.float32)})
+    wait_for(lambda: scripted.audit("inquest_closed"), "the inquest")
+    scripted.advance(1)
+    [opened] = scripted.audit("inquest_opened")
+
+    def counts_after_the_last_version(node: int) -> dict[str, float] | None:
+        counts = samples_in(fetch(f"http://127.0.0.1:{ports[node]}/metrics")[1])
+        return counts if counts.get("updates_counted_total test") == 5 * 3 else None
+
+    expected = {"inquests_total test": 1, "inquests_blaming_nodes_total test": 0, "sites_suspended test": 0}
+    for node in NODES:
+        counts = wait_for(partial(counts_after_the_last_version, node), "the counts")
+        assert {name: counts[name] for name in expected} == expected
+        lines = [
+            json.loads(it) for it in scripted.log(f"node-{node}").splitlines() if "opened an inquest" in it
+        ]
+        assert [(line["seq"], line["round"]) for line in lines] == [(opened["seq"], opened["round"])]
 
 
 def test_the_alerts_and_grafana_ask_only_for_metrics_that_exist(cluster):

@@ -62,3 +62,27 @@ async fn a_reader_that_stands_still_keeps_no_old_step_and_is_then_broken_off() {
     assert_eq!(Arc::strong_count(&chunks), 1);
     assert!(pieces.next().await.unwrap().is_err());
 }
+
+/// All studies share one cache, so a busy study pushes the chunks of a slow one out.
+#[tokio::test]
+async fn a_reader_whose_chunks_were_pushed_out_gets_the_rest_from_the_disk() {
+    let (files, _folder) = files_of_a_lone_node();
+    let bytes = Vec::from_iter((0..1u32 << 20).flat_map(u32::to_le_bytes));
+    let hash = Digest::of(&bytes);
+    files.write(Content::of_spans(vec![bytes.clone().into()]).await.unwrap()).await.unwrap();
+    let chunks = files.stream(hash, 0).await.unwrap().count().await;
+    let cached = || (0..chunks).filter(|&chunk| files.0.cache.lock().get((hash, chunk)).is_some()).count();
+    assert!(chunks > 1 && cached() == chunks);
+
+    let mut pieces = files.stream(hash, 5).await.unwrap();
+    let mut read = pieces.next().await.unwrap().unwrap().to_vec();
+    for version in 0..1_000u32 {
+        files.0.cache.lock().insert((Digest::of(&version.to_le_bytes()), 1), vec![7; 100].into());
+    }
+    assert_eq!(cached(), 0);
+    while let Some(piece) = pieces.next().await {
+        read.extend(piece.unwrap());
+    }
+    assert!(read == bytes[5..] && files.has(hash));
+    assert_eq!(cached(), chunks - 1, "the study's next reader finds them in the cache again");
+}
