@@ -53,6 +53,10 @@ impl<'a> Forge<'a> {
             secrets.masks(upload.context.as_bytes(), own.ring_index, &Vec::from_iter(neighbours)).ok()?;
 
         let mut words = honest.pieces.concat();
+        // A site that the round left without a masked update has only a made-up one.
+        if words.len() < format.word_bytes() as usize {
+            return None;
+        }
         let trailer = words.split_off(format.word_bytes() as usize).into();
         let obligation = format.obligation(&upload, own.ring_index, &own.member.dealing.body);
         let trailer = obligation.read(trailer, &kit.key.public()).ok()?;
