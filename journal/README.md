@@ -194,6 +194,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [The locked dependencies and published advisories](advisories.md)
 - [Sweeps, searches and the runbook, after the fixes to release 0.4.0](sweeps-after-the-fixes.md)
 - [A second sweep, and stricter checks](second-sweep-after-the-fixes.md)
+- [The tests that failed, flickered or had been loosened in release 0.4.0](weak-tests-of-0.4.0.md)
 
 ## Bugs of release 0.2.0 that are fixed
 
@@ -364,6 +365,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 Independent tests of commit `93843a8` found most of these. Some came with the fix for another, and were in no release.
 
 - [A FLARE script was started after the last round, and overwrote its own results](bug-flare-starts-once-more.md)
+- [On a busy machine, the last round's dropouts missed the committee, and the next dropouts cost a round](bug-dropouts-miss-the-committee.md)
 - [A FLARE site that only scores never had a figure](bug-flare-scoring-site.md)
 - [A Flower client with batch normalization withdrew from every round](bug-numbered-counter.md)
 - [A FLARE site without `val_loss` pooled its `loss` with the others' `val_loss`](bug-flare-mixes-losses.md)

@@ -39,7 +39,7 @@ We knew the checks when we chose the bugs, so this is weaker evidence than an in
 | E | A late `Join` brings an old boot back | seed 118 | |
 | E | A batch is taken after the close, is judged a second time, or builds on a batch that is gone (three bugs) | only the ledger's tests | |
 
-Our guess about the one that is still missed is that an honest agent has hung up before that answer is given. If it asks again, it is refused, with an audit line.
+Our guess about the one that is still missed is that an honest agent has hung up before that answer is given. If it asks again, it is refused, with an audit line. That guess was right, and [a script now catches the bug](weak-tests-of-0.4.0.md).
 Six more bugs of classes B and E are permanent [fail points](../crates/core/planted/src/lib.rs). Two of those showed weak checks: one was first caught by none of the 300 seeds (`ec848c2`), and one by seed 271 (`bbaa95d`).
 
 **Class D** is measured and not sampled. With `make safeguards`:

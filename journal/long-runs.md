@@ -36,7 +36,7 @@ No check found a wrong model. We judge none of these nine to be a fault of the p
 - **182213** saved every version, but dated one audit line wrongly. It has two replicas and moves one's clock, so [no majority has the right time](../docs/operations.md#clocks).
 - **182164 and 182289** saved every version, but one event of each was never played.
 
-The simulator's root now knows every site's weight, and its record has the true time from every process. That mends the mistakes in 182012 and 182200.
+The simulator's root now knows every site's weight, and its record has the true time from every process. That mends 182200, but [182012 still stalls](weak-tests-of-0.4.0.md#random-worlds).
 
 **The 19 were our own mistake.** Near the end we allowed 46 worlds at once, and for a short time no thread or process could be started. They are 182250 to 182253, 182256, 182258, 182260, 182262, 182267, 182269, 182275, 182278, 182282, 182286, 182287, and 182293 to 182296.
 Each was played once more, at most twelve at a time, and all passed. Fifteen had logged "Resource temporarily unavailable". In the other four, a node panicked while `Threads::start` built a runtime, and we infer the same cause.

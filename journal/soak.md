@@ -71,6 +71,24 @@ All 10,020 versions were saved in 580 s, with no violation and a largest error o
 
 It aborted 23 rounds, but none as `site_shut_out`. So the changed measure played no part in the pass, and this run neither confirms nor refutes our reading of the five trainings above.
 
+### Release 0.5.0
+
+One run of a test build of `25da8e66` **passed,** with its folders on a file system in memory. It shared its 32 cores with other tests, at a load of up to about 135.
+All 10,020 versions were saved in 15 minutes, with no violation and a largest error of 8.1e-4. The largest node went from 216 to 241 MB, and from 600 to 602 open files.
+
+| Fault | Times | Median cost, s | Worst, s | Finished trainings lost |
+|---|--:|--:|--:|--:|
+| The leader dies | 100 | 1.3 | 3.2 | 0 |
+| A hospital reboots | 100 | 0.9 | 2.8 | 170 |
+| A follower's disk fills | 1 | 0.9 | 0.9 | 0 |
+| A hospital spoils a sum | 1 | 0.1 | 0.1 | 5 |
+
+It aborted 37 rounds. One was the spoiled sum, and the others lacked deals or uploads. None was `site_shut_out`, so the changed measure again played no part.
+
+**The five trainings.** A whole run has only one conviction, so it seldom meets that case. We cut the scenario down to its ten small studies, 16 versions, one death of the leader and the saboteur, and played it three times.
+Two runs lost the five trainings of the spoiled sum. In the third, the conviction also aborted a round of another study as `site_shut_out`, which lost exactly five more.
+That is what the failed run showed: one further abort, and five further trainings. So we take them as explained, though that run's own record is gone.
+
 ## Changed tests
 
 `max_trainings_lost_to_nodes` used to count a round that was aborted because one of its sealed sites had been convicted in another study. Such a round is now charged to that site, if the scenario had struck it. The limit, the seed and the workload are unchanged.
