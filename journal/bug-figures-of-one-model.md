@@ -33,7 +33,8 @@ And the figures of the north, the south and all nine sites gave the ninth. The l
 A test of that (QE3) still got a new patient from two regions and the whole, and from a second study with another `max_samples`. So it eliminates once more without the sites whose weight has changed, and compares weights up to the lower of the two caps. A new key is noticed only between two figures of the same sites. [Seven more gaps](bug-new-patient-in-figures.md) were closed after that.
 
 **What is left.** Records that change at one site go unnoticed if its weight stays, and their number changes by none or by many. [No rule can recognize nearly equal models](bug-nearly-equal-models.md). A loss changes smoothly with the model, so a rule would have to hide the figures of all models within some distance. A late step of training is as short as any such distance, so every round after a dropout would lose its figures.
-One new record also goes unnoticed if one evaluation has blurred counts and the other exact ones, as a training study and its validation do by default (QJ6). Hiding every such pair whose counts lie within the blur would hide every plain validation. The cure left to try is for an exact study's sites to send their blurred count too.
+One new record also goes unnoticed if one evaluation has blurred counts and the other exact ones, as a training study and its validation do by default (QJ6). Hiding every such pair whose counts lie within the blur would hide every plain validation. The cure left to try is for an exact study's sites to send their blurred count too. That changes the layout of the uploads and the log's entries, and has not been built.
+The ledger cannot do it alone, since one more record and one less of blur give it the very same numbers. The blur does hide an ordinary loss. In a simulation of 3, 5 and 12 like sites, the reader's error was 0.9, 1.3 and 2.1 times the spread of the patients' losses. So an outlier shows, as does a term of a sum that is not whole.
 Gains of records are compared only between two nested sets of sites, and only for the last two counts with the same weights.
 A restored cluster cannot know what was evaluated after its backup, and to assume the worst would forbid every validation of an older model.
 A version with named sums is recognized only by its file. Release 0.4.0 noted no keys, and only a study's latest figures. If one site is silent in one round and another in the next, the difference is of those two. The nodes see both sums in any case, and figures with silent sites are compared only in pairs. `audit verify` does not check the rule.

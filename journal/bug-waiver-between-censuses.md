@@ -9,6 +9,8 @@
 **The fix.** The ledger takes a waived site's part for known, and refuses the waiver unless it also names each site that the other studies' totals then give. The refusal lists those sites.
 A new study is compared with every set of a study that keeps its sites, and allows for its waivers that have not ended.
 
+A test of this fix (QN1) got past it with a waiver that left only two sites unnamed. Those counted as shown by the study's own totals already, although the waived sites need not all leave. They must now be named too, if another study's sites overlap and may differ.
+
 **The test** is the last in [`test_censuses.py`](../python/tests/test_censuses.py), which has all three orders.
 
 **The cost.** `status` names only the missing sites, so the root may have to sign twice.

@@ -63,3 +63,15 @@ So 4,515 of the 6,136 histories that waited did show a site once they were allow
 
 So these histories wait about as often as before: 65%, 80% and 39% of the 10,000 ask for a waiver with names. We removed three waits that they hardly have: after [a step of zeros](bug-step-of-zeros.md), after [a scoring round](bug-scoring-round-binds-training.md) that is extended, and under [a norm that clips nobody or everybody](bug-other-training-shows-the-clipped.md).
 Going back past the upgrade still waits, because 0.4.0 never counted idle sites.
+
+## After the last fix
+
+[A site that a waiver has shown now hides nobody](bug-waiver-uncovers-two-others.md). We played the same 1,000 histories of each size before and after that change, and counted those that waited with all their sites online.
+
+| Sites | For `--same-sites`, before | After | For a waiver with names, before | After |
+|---|---|---|---|---|
+| 3 | 593 | 593 | 658 | 658 |
+| 5 | 412 | 412 | 813 | 813 |
+| 12 | 195 | 195 | 396 | 404 |
+
+The table does not count how many more sites the waivers named, and no site in these histories is cut short or gets a new key.

@@ -50,7 +50,8 @@ def test_no_census_starts_whose_total_could_give_one_sites_count(scripted, case)
 
 
 @pytest.mark.parametrize("order", ["census, waiver", "waiver, census", "waiver, version, census"])
-def test_no_waiver_lets_a_census_differ_from_another_in_one_further_site(scripted, order):
+@pytest.mark.parametrize("waived", [["s4", "s5"], ["s1", "s2", "s4", "s5"]], ids=["narrow", "wide"])
+def test_no_waiver_lets_a_census_differ_from_another_in_one_further_site(scripted, order, waived):
     scripted.open("task.add(cases=10 + site)", samples=[100] * 6)
 
     def start(name: str, sites: int, rounds: int, quorum: int) -> str | None:
@@ -76,10 +77,11 @@ def test_no_waiver_lets_a_census_differ_from_another_in_one_further_site(scripte
     assert scripted.audit("saved")[0]["sites"] == scripted.sites
     if order == "census, waiver":
         assert start("half", sites=3, rounds=1, quorum=3) is None
-        assert "add `--site s3`" in str(waive("s4", "s5"))
-        assert waive("s3", "s4", "s5") is None
+        further = ["s0", "s3"] if "s1" in waived else ["s3"]
+        assert f"add `--site {' --site '.join(further)}`" in str(waive(*waived))
+        assert waive(*further, *waived) is None
         return
-    assert waive("s4", "s5") is None
+    assert waive(*waived) is None
     if "version" in order:
         for site in "s4", "s5":
             scripted.operate(f"roster revoke {site}")

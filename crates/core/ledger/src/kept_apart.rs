@@ -104,9 +104,10 @@ impl Studies {
         }
         let exposes_a_site = |own: &BTreeSet<Name>| {
             let with_own = Totals::from_iter(totals.iter().cloned().chain([own.iter().collect()]));
-            [&BTreeSet::new(), &waived]
-                .into_iter()
-                .any(|known| !exposed_sites(&with_own, known).is_subset(&exposed_sites(&totals, known)))
+            let shown_already = exposed_sites(&totals, &BTreeSet::new());
+            let shows_more =
+                |known: &BTreeSet<&Name>| !exposed_sites(&with_own, known).is_subset(&shown_already);
+            with_own != totals && (shows_more(&BTreeSet::new()) || shows_more(&waived))
         };
         let is_unsafe = |_: &&Name| new.fixed_sites().is_none_or(exposes_a_site);
         overlapping.filter(is_unsafe).map_or(Ok(()), |other| Err(Rejection::SameSums(other.clone())))
@@ -127,15 +128,22 @@ impl Studies {
         let own = totals_at(study, |_| true, roster);
         let (mut totals, mut known, mut others) = (own.clone(), free_sites(study, roster), Vec::new());
         known.extend(named);
+        let ours = BTreeSet::from_iter(own.iter().flatten().chain(&known).copied());
+        let mut may_differ = false;
         for (other, mut sets) in self.totals_beside(study, roster) {
-            known.extend(free_sites(other, roster));
+            let free = free_sites(other, roster);
+            may_differ |= sets.difference(&own).chain([&free]).any(|set| !set.is_disjoint(&ours));
+            known.extend(free);
             others.push(other.name().as_str());
             totals.append(&mut sets);
         }
+        // What the study's own totals show by themselves is left to its retry rule.
+        if !may_differ {
+            return Ok(());
+        }
         let (shown_already, mut uncovered) = (exposed_sites(&totals, &BTreeSet::new()), BTreeSet::new());
         loop {
-            // What the study's own totals show is left to its retry rule.
-            let more = &(&exposed_sites(&totals, &known) - &exposed_sites(&own, &known)) - &shown_already;
+            let more = &exposed_sites(&totals, &known) - &shown_already;
             if more.is_empty() {
                 break;
             }
