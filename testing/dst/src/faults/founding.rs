@@ -6,7 +6,6 @@ use crate::env::{Env, Ms, Party};
 use crate::plan::{Fault, pick};
 
 const TROUBLES_END: Ms = 5_000;
-const OPERATOR_LOOKS: Ms = 30_000;
 const FAULTS: [Fault; 6] = [
     Fault::NodeCrash,
     Fault::NodeFrozen,
@@ -30,25 +29,8 @@ impl Env {
             }
             return None;
         }
-        if self.now == OPERATOR_LOOKS {
-            self.vouch_beside_empty_founders(aftermath);
-        }
         let is_well = |id| self.nodes[&id].is_ready() && self.ailments_of(Party::Node(id)).any() <= self.now;
         self.plan.founders().all(is_well).then_some(())
-    }
-
-    /// A founder that has no log yet looks like one that has lost its disk. So another that has lost power waits for it, until
-    /// an operator vouches for its disk. See `journal/bug-power-loss-with-one-gone.md`.
-    fn vouch_beside_empty_founders(&mut self, aftermath: &mut Aftermath) {
-        let status = |id| self.process(Party::Node(id)).map(|process| process.inspector.raft_status());
-        let awaited_by = |id| status(id).map(|status| status.waiting_for).unwrap_or_default();
-        let awaited = Vec::from_iter(self.plan.founders().flat_map(awaited_by));
-        let needs_trust =
-            |id: &u64| self.nodes[id].has_lost_power && !awaited_by(*id).is_empty() && !awaited.contains(id);
-        let waiting = Vec::from_iter(self.plan.founders().filter(needs_trust));
-        if awaited.iter().all(|id| !self.nodes[id].was_ever_ready) {
-            waiting.into_iter().for_each(|id| self.restart_with_trust(id, aftermath));
-        }
     }
 
     pub(crate) fn is_founding_troubled(&self) -> bool {

@@ -17,18 +17,14 @@ impl Env {
             return;
         }
         for id in Vec::from_iter(self.nodes.keys().copied().filter(|&id| self.waits_for_lost_disks(id))) {
-            self.restart_with_trust(id, aftermath);
+            self.tell(|| format!("the operator restarts node {id} with --trust-disk"));
+            self.coverage.reach("nodes: the operator vouched for a disk");
+            let node = self.node(id);
+            (node.disk, node.memory) = (node.disk.copy(), node.memory.copy());
+            (node.trust_disk, node.has_lost_power) = (true, false);
+            self.close_connections_of(Party::Node(id));
+            aftermath.crashed.push(Party::Node(id));
         }
-    }
-
-    pub(super) fn restart_with_trust(&mut self, id: NodeId, aftermath: &mut Aftermath) {
-        self.tell(|| format!("the operator restarts node {id} with --trust-disk"));
-        self.coverage.reach("nodes: the operator vouched for a disk");
-        let node = self.node(id);
-        (node.disk, node.memory) = (node.disk.copy(), node.memory.copy());
-        (node.trust_disk, node.has_lost_power) = (true, false);
-        self.close_connections_of(Party::Node(id));
-        aftermath.crashed.push(Party::Node(id));
     }
 
     fn waits_for_lost_disks(&self, id: NodeId) -> bool {
