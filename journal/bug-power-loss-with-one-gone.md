@@ -3,7 +3,7 @@
 **This bug is open.**
 
 **How it shows.** An independent review found it (R5). Two replicas run on intact disks, and elect no leader until [an operator vouches for the disk](../docs/runbook.md#when-restarted-replicas-wait-for-an-operator).
-It can also stop a new cluster whose founders all run, if one lost power before another had any log. The simulation's script `troubled-founding` met that in 4 of 500 seeds (78, 107, 110 and 353). Its operator now vouches for the disk, and that case has no expected failure of its own.
+It can also stop [a cluster that was just restored](bug-restore-into-two.md), if one replica loses power before another has any log. A new cluster [is no longer affected](bug-founder-without-a-log.md).
 A replica that [comes back on an empty disk](bug-empty-folder-beside-old-disk.md) counts as gone, so the same happens if all three lose power and one loses its disk.
 
 **The cause.** A replica that starts and cannot prove that its disk is current must hear both others before it votes, in case its disk is an old copy.
@@ -20,3 +20,4 @@ B's kit is no better, even if each note in it were synced. It may lie on the dis
 So two promises collide here: that an old disk catches up before it votes, and that a restart costs only time. The first guards saved versions, so the cluster waits, and `status` names the step that ends the wait.
 
 **The test.** `two_replicas_of_three_elect_a_leader_after_one_of_them_has_lost_power` in [the replica's `open_bugs.rs`](../crates/io/replica/tests/cluster/open_bugs.rs).
+`a_restore_into_two_goes_on_after_its_first_leader_lost_power_before_the_other_had_a_log` in [`members.rs`](../crates/io/replica/tests/cluster/members.rs) is expected to fail too.

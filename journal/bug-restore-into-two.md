@@ -12,4 +12,8 @@
 
 **The cost.** None.
 
-**What is left.** An independent test (QI5) killed the restored node after it had first led, and before the other had stored anything. The two are then like any pair of which [one has lost its disk while the other restarts](bug-power-loss-with-one-gone.md), and wait. Nothing has been confirmed by then, so the operator restores again.
+**A crash of the first leader.** An independent test (QI5) killed the restored node after it had first led, and before the other had stored any entry. Both then waited. The first had a witness for its disk, but did not believe it beside an empty log, since that replica might have forgotten a later start.
+An empty replica that has entered a term has passed the gate on that folder, and so has learned of those starts again. Among two voters, the witness now counts beside such a replica. Beside a folder that was just wiped, it still does not.
+`a_restore_into_two_goes_on_after_its_first_leader_crashed_before_the_other_had_a_log` in [`members.rs`](../crates/io/replica/tests/cluster/members.rs) stalled before that change. The model checker has no cluster of two, so it does not check this rule.
+
+**What is left.** If the first leader loses power at that moment, it has no witness, and [the two still wait](bug-power-loss-with-one-gone.md). Nothing has been confirmed by then, so the operator restores again.

@@ -1652,7 +1652,7 @@ A second reader, who wrote none of them, read the changes to existing tests, che
 | Test or checker | As strict as before? |
 |---|---|
 | `audit verify` and `weights.rs` in testing/checker (`cap_restored`) | **Were looser than the new rule needs,** since they let any study return to no cap. That was mended, which the reader checked too. They remain **looser, rightly,** in that a cap may return to that of the first model or of a copied version. No doctored log shows that either refuses a return. |
-| dst `founding.rs` (new, and then changed) | **Looser.** Seeds 78, 107, 110 and 353 stalled although all founders ran, and the script now has an operator vouch for a disk after 30 s. None of them is among the twenty that CI plays. The cause is the open bug `power-loss-with-one-gone`, but neither its entry nor an expected failure has this case, and the test does not limit how many seeds need the operator. |
+| dst `founding.rs` (new, and then changed) | **Looser.** Seeds 78, 107, 110 and 353 stalled although all founders ran, and the script now has an operator vouch for a disk after 30 s. None of them is among the twenty that CI plays. The cause is the open bug `power-loss-with-one-gone`, but neither its entry nor an expected failure has this case, and the test does not limit how many seeds need the operator. **Since undone:** the operator no longer helps, and [the stall is fixed](bug-founder-without-a-log.md). |
 | `a_spoiler_that_pleads_a_reboot_or_keeps_silent_is_suspended` | **Looser, as the product is.** The limit for a cheat that pleads a reboot rose from one lost round to two, which is what N20 promises. The old limit contradicted the test of an honest reboot, which looks the same. The silent case is unchanged. |
 | Three tests of debts in `wraps.rs` | Yes, with a changed workload. Each has a first wrap that uses up the pardon, and then its old case. The limit of 4 s stays. |
 | `audit verify` (inquests) | **Looser, as the product is.** From format 9 on, it accepts one pardon for each site, and in a study without noise it accepts a suspect's invitation after a pause. New tests pin both limits, but none shows that a study with noise is refused after the pause. |

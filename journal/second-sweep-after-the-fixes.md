@@ -27,7 +27,7 @@ Of the older worlds, 180066, 182213, 182289 and 190200 passed one replay. In 180
 ## Faults while a cluster forms
 
 A new cluster [once did not form](overloaded-suite.md), and no seed had ever struck a node at that time. The script `troubled-founding` now does. Four of its first 500 seeds stalled: 78, 107, 110 and 353.
-In each, one founder had no log yet when another lost power. The first then looks as if it had lost its disk, so this is [the known wait for an operator](bug-power-loss-with-one-gone.md). All four finish once the operator gives `--trust-disk`, which the script now does in that case alone. The first failure had no loss of power, so it stays unexplained.
+In each, one founder had no log yet when another lost power. The first then looks as if it had lost its disk, so this is [the known wait for an operator](bug-power-loss-with-one-gone.md). All four finished once the script's operator gave `--trust-disk`. We later took that back, and [fixed the founding](bug-founder-without-a-log.md). The first failure had no loss of power, so it stays unexplained.
 
 ## Two tests that fail under load
 

@@ -106,5 +106,6 @@ fn should_stand(node: &Node, metrics: &RaftMetrics<Types>, store: &LogStore) -> 
         timer.voted(term_of(&vote), now);
     }
     let is_voter = metrics.membership_config.voter_ids().any(|voter| voter == node.config.id);
-    is_voter && node.gate.may_stand(store) && timer.fire(store.slack(), now)
+    let is_founded = node.gate.founding.waiting_for(store).is_empty();
+    is_voter && is_founded && node.gate.may_stand(store) && timer.fire(store.slack(), now)
 }

@@ -13,6 +13,16 @@ fn a_new_cluster_forms_although_its_founders_fail_meanwhile() {
     assert!(summary.coverage.seeds_reaching("nodes: struck while the cluster formed") >= 10, "{summary}");
 }
 
+/// In each of these, one founder once lost power before another had a log.
+#[test]
+fn the_foundings_that_stalled_need_no_operator() {
+    for seed in [78, 107, 110, 353] {
+        let summary =
+            Runner { script: Some(Script::TroubledFounding), ..runner(None) }.sweep(seed..seed + 1, 1);
+        assert!(summary.failures.is_empty(), "{summary}");
+    }
+}
+
 #[test]
 fn a_wiped_site_that_owes_an_answer_does_not_stall_a_study_that_needs_it() {
     assert_finishes_by(Script::WipedDebtor, "site: suspended");

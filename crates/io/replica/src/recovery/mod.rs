@@ -9,6 +9,7 @@
 
 mod claim;
 pub(crate) mod farewell;
+mod founding;
 pub(crate) mod gate;
 #[cfg(test)]
 mod model;

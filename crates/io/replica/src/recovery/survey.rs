@@ -159,8 +159,16 @@ impl Survey {
     /// of one, the claim holds, even if the others are recovering. They may be unable to catch up without this node.
     fn may_take_the_claim(&self, voters: &BTreeSet<NodeId>) -> bool {
         self.claim().is_some()
-            && 2 * self.lost_among(voters) < voters.len()
+            && (2 * self.lost_among(voters) < voters.len() || self.is_beside_a_refill(voters))
             && !is_planted(Bug::WitnessNeedsACaughtUpMajority)
+    }
+
+    /// Whether the only other voter has passed the gate on its empty folder, as its term shows. It then learned of this
+    /// node's starts again.
+    fn is_beside_a_refill(&self, voters: &BTreeSet<NodeId>) -> bool {
+        let has_passed =
+            |peer| self.answers.get(peer).is_some_and(|it| it.position.term > 0 && !it.is_damaged);
+        voters.len() == 2 && voters.contains(&self.me) && !self.own.is_lost() && voters.iter().any(has_passed)
     }
 
     /// Any one log may be old, but only a minority, so the best has all there is.

@@ -1,6 +1,7 @@
 //! Voters that come and go.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
 
 use wardround_faulty_disk as faulty;
 use wardround_replica::{Config, Machine, NodeId, seed};
@@ -188,6 +189,68 @@ async fn one_seeded_voter_brings_its_snapshot_to_a_new_cluster() {
     cluster.start_all();
     cluster.commit(4, 2).await;
     assert!(cluster.agree().await.starts_with(&history));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_into_two_goes_on_after_its_first_leader_crashed_before_the_other_had_a_log() {
+    let cluster = restored_pair_whose_first_leader_was_killed().await;
+    cluster.start(4);
+    cluster.commit(4, 1).await;
+    assert!(cluster.agree().await.starts_with(&[0]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: power-loss-with-one-gone")]
+async fn a_restore_into_two_goes_on_after_its_first_leader_lost_power_before_the_other_had_a_log() {
+    let cluster = restored_pair_whose_first_leader_was_killed().await;
+    cluster.lose_power(4);
+    cluster.start(4);
+    let goes_on = tokio::time::timeout(2 * crate::rig::A_WHILE, cluster.commit(4, 1)).await.is_ok();
+    assert!(goes_on, "known issue: power-loss-with-one-gone: both run, and commit nothing");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_of_two_voters_that_crashed_still_waits_if_the_other_was_wiped_meanwhile() {
+    let cluster = Cluster::running(2).await;
+    cluster.kill(1).await;
+    cluster.kill(2).await;
+    cluster.wipe(2);
+    cluster.start_all();
+    cluster.commits_nothing(&[1, 2]).await;
+}
+
+/// Node 4 has led, and node 5 runs and has stored nothing but its vote.
+async fn restored_pair_whose_first_leader_was_killed() -> Cluster {
+    let mut cluster = Cluster::running(1).await;
+    let snapshot = cluster.machine(1).snapshot().unwrap();
+    cluster.kill(1).await;
+    cluster.voters = vec![4, 5];
+    seed(&cluster.config(4), faulty::open(cluster.folder(4)).unwrap(), snapshot, 1000).await.unwrap();
+    cluster.held_command.send_replace(Some(0));
+    cluster.start_all();
+    cluster.machine(5).is_held_up.subscribe().wait_for(|&is_held_up| is_held_up).await.unwrap();
+    cluster.kill(4).await;
+    // This drops the snapshot that is on its way.
+    cluster.kill(5).await;
+    cluster.held_command.send_replace(None);
+    cluster.start(5);
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_forms_although_one_founder_loses_power_before_another_has_a_log() {
+    let cluster = Cluster::stopped(3, 0);
+    cluster.start(3);
+    cluster.machine(3).refuses_the_logs.store(true, Ordering::SeqCst);
+    cluster.start(1);
+    cluster.start(2);
+    tokio::time::sleep(crate::rig::A_WHILE).await;
+    cluster.kill(2).await;
+    cluster.lose_power(2);
+    cluster.machine(3).refuses_the_logs.store(false, Ordering::SeqCst);
+    cluster.start(2);
+    cluster.commit(1, 0).await;
+    cluster.agree().await;
 }
 
 /// Starts those that are new. The nodes' own lists keep naming the founders as the voters.
