@@ -3,7 +3,8 @@
 //! Each node hears the replicas' clocks several times a second. It keeps its own count of the agreed time on the
 //! monotonic clock, and moves that count only when a majority of the replicas say that it is early, or that it is late.
 //! With every replica heard, this gives their median. With a bare majority heard, it takes all of them to move the
-//! time, so one dead node and one wrong clock together do no harm either, unless the wrong one has just started.
+//! time, so one dead node and one wrong clock together do no harm either. A node that starts meanwhile takes its count
+//! from a replica whose clock a majority has *confirmed*. If there is none, it has only its own clock.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -33,12 +34,19 @@ impl Clock {
         self.now().min(Time::now())
     }
 
-    /// Notes what a peer's clock has just said, or that the peer is silent. `me` is this node's id.
-    pub fn hear(&self, peer: u64, time: Option<Time>, me: u64, replicas: &BTreeSet<u64>) {
+    /// Whether this machine's clock keeps a time on which a majority of the replicas has agreed since this node started.
+    pub fn is_confirmed(&self) -> bool {
+        let (state, own) = (self.0.lock(), Reading::of(Time::now()));
+        state.has_been_confirmed && state.time(own) == own.time
+    }
+
+    /// Notes what a peer's clock has just said and whether it is confirmed, or that the peer is silent. `me` is this
+    /// node's id.
+    pub fn hear(&self, peer: u64, time: Option<(Time, bool)>, me: u64, replicas: &BTreeSet<u64>) {
         let (mut state, own) = (self.0.lock(), Reading::of(Time::now()));
         state.readings.insert(me, own);
         match time {
-            Some(time) => state.readings.insert(peer, Reading { time, ..own }),
+            Some((time, is_confirmed)) => state.readings.insert(peer, Reading { time, is_confirmed, ..own }),
             None => state.readings.remove(&peer),
         };
         state.agree(own, replicas);
@@ -63,6 +71,8 @@ struct State {
     readings: BTreeMap<u64, Reading>,
     /// `None` until a majority has been heard.
     agreed: Option<Reading>,
+    /// Whether the clocks of a majority have ever been close to the agreed time.
+    has_been_confirmed: bool,
     is_overruled: bool,
 }
 
@@ -71,6 +81,8 @@ struct State {
 struct Reading {
     time: Time,
     at: Instant,
+    /// What a peer said of [`Clock::is_confirmed`].
+    is_confirmed: bool,
 }
 
 impl State {
@@ -82,7 +94,7 @@ impl State {
 
     fn agree(&mut self, own: Reading, replicas: &BTreeSet<u64>) {
         let heard = replicas.iter().filter_map(|replica| self.readings.get(replica));
-        let mut times: Vec<_> = heard.map(|reading| reading.time_at(own.at)).collect();
+        let mut times: Vec<_> = heard.clone().map(|reading| reading.time_at(own.at)).collect();
         times.sort();
         let majority = replicas.len() / 2 + 1;
         if times.len() < majority {
@@ -90,14 +102,16 @@ impl State {
         }
         // A majority says that it is `at_least` this late, and a majority says that it is `at_most` this late.
         let (at_least, at_most) = (times[times.len() - majority], times[majority - 1]);
-        let counted = self.agreed.map_or(own.time, |agreed| agreed.time_at(own.at));
+        let confirmed = heard.copied().find(|reading| reading.is_confirmed && !self.has_been_confirmed);
+        let counted = confirmed.or(self.agreed).map_or(own.time, |reading| reading.time_at(own.at));
+        self.has_been_confirmed |= at_most.since(at_least) <= Clock::TOLERANCE;
         self.agreed = Some(Reading { time: counted.clamp(at_least, at_most), ..own });
     }
 }
 
 impl Reading {
     fn of(time: Time) -> Self {
-        Self { time, at: Instant::now() }
+        Self { time, at: Instant::now(), is_confirmed: false }
     }
 
     fn time_at(self, instant: Instant) -> Time {
@@ -113,11 +127,17 @@ mod tests {
 
     /// The hour that node 1 goes by after each round of reports. A round has each replica's hour, if it answers.
     fn hours_agreed<const N: usize>(rounds: &[[Option<u32>; N]]) -> Vec<u64> {
+        hours_agreed_beside(&[], rounds)
+    }
+
+    /// The same, if these replicas say that their clocks are confirmed.
+    fn hours_agreed_beside<const N: usize>(confirmed: &[u64], rounds: &[[Option<u32>; N]]) -> Vec<u64> {
         let (mut state, at, replicas) = (State::default(), Instant::now(), (1..=N as u64).collect());
-        let reading = |hour| Reading { time: Time(0) + hour * HOUR, at };
+        let reading =
+            |id, hour| Reading { time: Time(0) + hour * HOUR, at, is_confirmed: confirmed.contains(&id) };
         let after = |round: &[Option<u32>; N]| {
             state.readings =
-                (1..).zip(round).filter_map(|(id, hour)| Some((id, reading((*hour)?)))).collect();
+                (1..).zip(round).filter_map(|(id, hour)| Some((id, reading(id, (*hour)?)))).collect();
             let own = state.readings[&1];
             state.agree(own, &replicas);
             state.time(own).since(Time(0)).as_secs() / HOUR.as_secs()
@@ -155,6 +175,20 @@ mod tests {
         assert_eq!(hours_agreed(&[[Some(90), Some(50), None], [Some(90), Some(50), Some(50)]]), [90, 50]);
     }
 
+    #[test]
+    fn a_node_that_starts_beside_a_dead_node_goes_by_a_confirmed_clock_and_keeps_that_time() {
+        for wrong in [10, 90] {
+            let rounds = [[Some(wrong), Some(50), None], [Some(wrong), None, None]];
+            assert_eq!(hours_agreed_beside(&[2], &rounds), [50; 2]);
+        }
+    }
+
+    #[test]
+    fn one_confirmed_clock_overrules_neither_a_majority_nor_a_time_that_was_agreed() {
+        assert_eq!(hours_agreed_beside(&[2], &[[50, 90, 50].map(Some), [Some(50), Some(90), None]]), [50; 2]);
+    }
+
+    /// Both nodes have restarted, so neither clock is confirmed.
     #[test]
     #[should_panic(expected = "known issue: two-clocks-disagree")]
     fn a_node_that_starts_with_a_wrong_clock_beside_a_dead_node_goes_by_the_right_one() {

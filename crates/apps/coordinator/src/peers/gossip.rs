@@ -230,7 +230,8 @@ impl Gossip {
                     }
                     // A slow report tells the time of a while ago.
                     let is_prompt = began.elapsed() < timing.suspicion();
-                    self.peers.hear_clock(peer.id, is_prompt.then_some(report.clock));
+                    self.peers
+                        .hear_clock(peer.id, is_prompt.then_some((report.clock, report.is_clock_confirmed)));
                     self.vitals.hear(report.condition.clone());
                     match report.status.sickness {
                         None => self.failures.note_working(peer.id, report.boot_id),

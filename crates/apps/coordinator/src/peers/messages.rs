@@ -171,6 +171,7 @@ pub struct Report {
     pub round_trip: RoundTrip,
     /// What the machine's own clock says, and not the agreed time.
     pub clock: Time,
+    pub is_clock_confirmed: bool,
 }
 
 impl Report {

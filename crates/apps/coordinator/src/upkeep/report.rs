@@ -49,6 +49,7 @@ impl Reporter {
                 reason = "this tells others what this machine's own clock says"
             )]
             clock: Time::now(),
+            is_clock_confirmed: self.kit.clock.is_confirmed(),
         }
     }
 
