@@ -4,7 +4,7 @@ import shutil
 
 from alliance import NODES
 from cluster import wait_for
-from mishaps import flip_a_bit
+from mishaps import Mishaps, flip_a_bit
 
 
 def test_members_that_were_revoked_after_the_backup_stay_shut_out(mishaps):
@@ -97,3 +97,34 @@ def test_a_site_that_got_a_new_key_after_the_backup_is_not_told_that_this_key_is
     assert "revoked" not in mishaps.attempt("status --kit a").stderr
     mishaps.operate("roster add a.admission")
     wait_for(lambda: mishaps.attempt("status --kit a").returncode == 0, "the new key to be served")
+
+
+def begin_from_nothing(mishaps: Mishaps) -> None:
+    mishaps.lose(*NODES)
+    mishaps.accept_loss(*NODES)
+    mishaps.start_nodes()
+    mishaps.operate("cluster wait")
+
+
+def test_a_restore_revokes_nobody_for_a_cluster_that_was_given_up_before_its_own_began(mishaps):
+    mishaps.start_nodes()
+    mishaps.enrol_sites("ab")
+    mishaps.operate("roster revoke a")
+    begin_from_nothing(mishaps)
+    mishaps.operate("roster add a.admission b.admission")
+    mishaps.operate("cluster backup backup")
+    mishaps.operate("roster revoke b")
+    mishaps.restore()
+    assert [line["name"] for line in mishaps.audit("still_revoked")] == ["b"]
+
+
+def test_a_cluster_that_is_begun_from_nothing_erases_no_revocation_for_an_earlier_backup(mishaps):
+    mishaps.start_nodes()
+    mishaps.enrol_sites("abc")
+    mishaps.operate("cluster backup backup")
+    mishaps.operate("roster revoke a")
+    begin_from_nothing(mishaps)
+    mishaps.operate("roster add b.admission")
+    mishaps.operate("roster revoke b")
+    mishaps.restore()
+    assert [line["name"] for line in mishaps.audit("still_revoked")] == ["a", "b"]
