@@ -403,6 +403,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A replica that cannot catch up kept the lead](bug-full-replica-leads.md)
 - [A restarted trainer's update had the weight of the process before it](bug-stale-weight.md)
 - [A restore into two replicas never started](bug-restore-into-two.md)
+- [A study that used up the inodes stopped every replica](bug-inodes-used-up.md)
 - [A restore revoked members for an earlier cluster of the same kits](bug-revocations-of-an-earlier-cluster.md)
 - [A log that lagged erased a conviction from the kits](bug-kits-forget-a-conviction.md)
 - [A new cluster did not form if one founder lost power before another had a log](bug-founder-without-a-log.md)
@@ -624,7 +625,6 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A small study waits for the root where going on would expose a site](bug-retry-waits-for-root.md)
 - [A spoiler can go unnamed, or return](bug-spoiler-unnamed.md)
 - [A study stalls on a needed site whose few values cannot be blurred](bug-few-values-stall.md)
-- [A study that used up the inodes stopped every replica](bug-inodes-used-up.md)
 - [A sum that is only just balanced is still nearly its heaviest site's update](bug-heavy-site-shows.md)
 - [A target takes no notice of a scoring round or of going back, and settings lose their order](bug-small-faults-of-the-clients.md)
 - [A version can be the update of one site whose step dwarfs all the others](bug-large-update-shows.md)

@@ -105,3 +105,6 @@ We ran `figures::proposals` five times in turn with release builds, on a machine
 `a_log_that_has_lost_one_file_and_the_first_page_and_a_record_of_the_other_is_mended` was the expected failure, and `test_two_logs_that_have_lost_one_file_and_two_pages_of_the_other_are_mended` shows the same under real nodes. It fails on release 0.3.0.
 `a_log_is_mended_from_another_snapshot_however_many_terms_and_bytes_follow_it` has 120 terms and 80 MiB.
 Every promise held in the episodes `damaged-logs`, `damaged-logs-in-every-file`, `old-file-beside-a-damaged-one` and `lost-snapshots`, which saved 82 versions through 66 kills. What remains is [the loss of every copy](bug-every-copy-lost.md).
+
+**Why some logs stay unmended.** An independent test of release 0.4.0 could not mend every log in 12 of 48 rounds, and its logs were not kept. So we killed three real replicas ten times during a study, and damaged copies of their logs in 300 ways, with one or two pages erased in both files of one to three replicas.
+Of the 572 logs that were hit, 482 were mended and 3 needed nothing. The other 87 were all in trials that hit every replica, and each had lost bytes that no whole record in any log still had. The runbook names that limit. The command does not piece a record together from the pages of several replicas.

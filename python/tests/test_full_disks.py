@@ -12,7 +12,6 @@ import pytest
 import wardround
 from alliance import NODES
 from cluster import wait_for
-from known_issue import known_issue, promise
 from mishaps import TRAINER, Mishaps, lose_memory, within
 
 MIB = 2**20
@@ -340,7 +339,6 @@ def test_a_study_pauses_before_it_has_used_up_the_inodes(mishaps):
 
 
 @needs_small_disks
-@known_issue("inodes-used-up")
 def test_a_node_runs_after_something_else_has_taken_its_last_inode(mishaps):
     mount_disks(mishaps, 450, "nr_inodes=500")
     mishaps.start_nodes()
@@ -351,4 +349,31 @@ def test_a_node_runs_after_something_else_has_taken_its_last_inode(mishaps):
             (mishaps.folder / f"disk-1/other-{number}").touch()
     mishaps.start_node(1)
     wait_for(lambda: mishaps.has_exited("node-1") or mishaps.ask_afresh(1, "status"), "an outcome")
-    promise(not mishaps.has_exited("node-1"), mishaps.log("node-1")[-300:])
+    assert not mishaps.has_exited("node-1"), mishaps.log("node-1")[-300:]
+
+
+@needs_small_disks
+def test_a_study_outlasts_something_that_keeps_taking_every_disks_inodes(mishaps):
+    def take_inodes() -> None:
+        for node in NODES:
+            with contextlib.suppress(OSError):
+                for number in range(500):
+                    (mishaps.folder / f"disk-{node}/other-{number}").touch()
+
+    mount_disks(mishaps, 450, "nr_inodes=500")
+    mishaps.write("train.py", TRAINER.replace("    print(", "    time.sleep(0.3)\n    print("))
+    mishaps.begin()
+    mishaps.allow(900)
+    mishaps.wait_for_version(2)
+    within(5, take_inodes)
+    mishaps.end("node-1")
+    mishaps.start_node(1)
+    within(5, take_inodes)
+    assert not any(mishaps.has_exited(f"node-{node}") for node in NODES)
+    mishaps.operate("roster revoke former --role reader")
+
+    for node in NODES:
+        for other in (mishaps.folder / f"disk-{node}").glob("other-*"):
+            other.unlink()
+    mishaps.wait_for_version(mishaps.status()["version"] + 3)
+    assert not any(mishaps.has_exited(f"node-{node}") for node in NODES)

@@ -9,8 +9,9 @@ use crate::device::{Device, Plain};
 use crate::error::Explain;
 use crate::hidden_limits::{self, HiddenLimits};
 use crate::local::{Local, UNFINISHED};
+use crate::spare_files::SpareFiles;
 use crate::waits::{Wait, Waits};
-use crate::{File, Volume};
+use crate::{Fault, File, Volume};
 
 /// A cheaply cloned handle on a folder of durable files. Names are plain file names, with no `/` and no
 /// leading dot.
@@ -20,6 +21,7 @@ pub struct Disk {
     volume: Arc<dyn Volume>,
     waits: Arc<Waits>,
     limits: Arc<HiddenLimits>,
+    spares: Arc<SpareFiles>,
 }
 
 impl Disk {
@@ -36,12 +38,29 @@ impl Disk {
 
     /// The folder at `path` of another file system than the operating system's.
     pub fn on(volume: Arc<dyn Volume>, path: impl Into<PathBuf>) -> Self {
-        Self { path: path.into(), volume, waits: Arc::default(), limits: Arc::default() }
+        Self {
+            path: path.into(),
+            volume,
+            waits: Arc::default(),
+            limits: Arc::default(),
+            spares: Arc::default(),
+        }
     }
 
     /// How much more an unprivileged process may write here. It is 0 once a quota or a lack of inodes has shown.
     pub fn free_bytes(&self) -> io::Result<u64> {
+        self.refill_spare_files();
         self.waits.time(&self.path, 0, || self.limits.free_bytes(&*self.volume, &self.path))
+    }
+
+    /// Keeps a few hidden, empty files in this folder. They make way for its new files once the disk has no inodes left.
+    pub fn keep_spare_files(&self) {
+        self.spares.keep_in(&*self.volume, &self.path);
+    }
+
+    /// Makes those again that this folder and its subfolders have given up. Call it as soon as an inode is freed.
+    pub fn refill_spare_files(&self) {
+        self.spares.refill(&*self.volume, &self.path);
     }
 
     /// Takes this much room for a moment. That shows a quota before it has made any real write fail.
@@ -124,6 +143,8 @@ impl Disk {
 
     /// Makes every creation, rename and removal in this folder durable.
     pub fn sync_dir(&self) -> io::Result<()> {
+        // A file that was just replaced or removed has freed an inode.
+        self.refill_spare_files();
         self.perform("sync", &self.path, || self.volume.sync_dir(&self.path))
     }
 
@@ -160,7 +181,14 @@ impl Disk {
     }
 
     fn open_or_create_path(&self, path: PathBuf) -> io::Result<File> {
-        let file = self.perform("create", &path, || self.volume.open_or_create(&path))?;
+        let file = match self.perform("create", &path, || self.volume.open_or_create(&path)) {
+            Err(full) if Fault::of(&full) == Fault::Full => self
+                .spares
+                .spend_on(&*self.volume, &self.path, &path)
+                .ok_or(full)?
+                .explain("create", &path)?,
+            made => made?,
+        };
         Ok(File::new(file, path, self.waits.clone(), self.limits.clone()))
     }
 

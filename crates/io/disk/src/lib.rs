@@ -15,6 +15,7 @@ mod format;
 mod hidden_limits;
 mod local;
 mod memory;
+mod spare_files;
 mod volume;
 mod waits;
 

@@ -63,7 +63,7 @@ pub fn is_wardrounds(folder: &Path, studies: &[Name], name: &Path) -> bool {
     let is_among = |patterns: &[&str], file: &str| patterns.iter().any(|pattern| matches(pattern, file));
     match parts[..] {
         [_] => true,
-        [_, .., file] if matches(".unfinished-#", file) => true,
+        [_, .., file] if is_among(&[".unfinished-#", ".spare-#"], file) => true,
         [data, ..] if data.starts_with("replica-") => is_among(&IN_A_DATA_FOLDER, &parts[1..].join("/")),
         ["studies", _, file] => is_among(&["charter.json", "site-#.log"], file),
         ["studies", _, state, file] | [state, file] if state.starts_with("state-") => {
