@@ -404,7 +404,8 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A restarted trainer's update had the weight of the process before it](bug-stale-weight.md)
 - [A restore into two replicas never started](bug-restore-into-two.md)
 - [A study that used up the inodes stopped every replica](bug-inodes-used-up.md)
-- [A restore revoked members for an earlier cluster of the same kits](bug-revocations-of-an-earlier-cluster.md)
+- [Nodes served members whom their own kits listed as revoked](bug-revoked-only-in-the-kits.md)
+- [A forced start brought back a rule for deleting that the root had ended](bug-forced-start-revives-a-rule.md)
 - [A log that lagged erased a conviction from the kits](bug-kits-forget-a-conviction.md)
 - [A new cluster did not form if one founder lost power before another had a log](bug-founder-without-a-log.md)
 - [A restore reset local tensors, and kept ones filled a quota](bug-local-tensors-and-room.md)

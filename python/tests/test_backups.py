@@ -215,3 +215,32 @@ def test_a_backup_does_not_give_up_on_an_archive_that_lacks_a_version_of_each_of
             (mishaps.folder / store / f"{file}.safetensors").unlink()
     run = mishaps.attempt("cluster backup backup --kit operator --timeout 31s")
     assert "can be restored, but it lacks 2 of the archived versions" in run.stderr
+
+
+def test_a_forced_start_does_not_bring_back_a_rule_that_the_root_has_ended(mishaps):
+    def kept() -> list[int]:
+        return [it["version"] for it in mishaps.operate("model list") if not it["deleted"]]
+
+    mishaps.begin()
+    mishaps.run("study sign-keep charter.json --last 2 --root root --out rule.json")
+    mishaps.operate("study keep rule.json")
+    mishaps.advance(3)
+    newest = mishaps.versions()[3]
+    wait_for(lambda: mishaps.ask_afresh(3, "model list"), "node 3 to catch up")
+    for version in 2, 3:
+        mishaps.operate(f"model get --version {version} --out model-{version} --replica 3")
+    mishaps.end("node-3")
+    mishaps.run("study sign-keep charter.json --last 2 --every 1 --root root --out all.json")
+    mishaps.operate("study keep all.json")
+    mishaps.lose(1, 2)
+    mishaps.accept_loss(1, 2)
+    mishaps.start_nodes()
+    mishaps.operate("cluster wait")
+    assert mishaps.versions()[3] == newest
+    mishaps.advance_after_restore(3)
+    assert kept() == [2, 3, 4, 5, 6] and mishaps.status()["keep_rule_suspended"]
+
+    mishaps.operate("study keep rule.json")
+    assert kept() == [5, 6]
+    mishaps.write("audit.jsonl", mishaps.attempt("audit export --kit operator", check=True).stdout)
+    mishaps.run("audit verify audit.jsonl --kit operator")

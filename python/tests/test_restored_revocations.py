@@ -2,9 +2,11 @@
 
 import shutil
 
+import pytest
+
 from alliance import NODES
 from cluster import wait_for
-from mishaps import Mishaps, flip_a_bit
+from mishaps import flip_a_bit
 
 
 def test_members_that_were_revoked_after_the_backup_stay_shut_out(mishaps):
@@ -99,32 +101,34 @@ def test_a_site_that_got_a_new_key_after_the_backup_is_not_told_that_this_key_is
     wait_for(lambda: mishaps.attempt("status --kit a").returncode == 0, "the new key to be served")
 
 
-def begin_from_nothing(mishaps: Mishaps) -> None:
-    mishaps.lose(*NODES)
-    mishaps.accept_loss(*NODES)
+@pytest.mark.parametrize("way_on", ["restore", "survivor", "nothing"])
+def test_members_stay_shut_out_whom_only_the_other_replicas_kits_list(mishaps, way_on):
     mishaps.start_nodes()
     mishaps.operate("cluster wait")
-
-
-def test_a_restore_revokes_nobody_for_a_cluster_that_was_given_up_before_its_own_began(mishaps):
-    mishaps.start_nodes()
     mishaps.enrol_sites("ab")
-    mishaps.operate("roster revoke a")
-    begin_from_nothing(mishaps)
-    mishaps.operate("roster add a.admission b.admission")
+    mishaps.run("alliance issue reader former --root root --out former")
     mishaps.operate("cluster backup backup")
-    mishaps.operate("roster revoke b")
-    mishaps.restore()
-    assert [line["name"] for line in mishaps.audit("still_revoked")] == ["b"]
+    mishaps.end("node-1")
+    for member in "a", "former --role reader":
+        mishaps.operate(f"roster revoke {member}")
+    for node in 2, 3:
+        note = mishaps.folder / f"node-{node}/revoked.json"
+        wait_for(lambda it=note: it.exists() and "former" in it.read_text(), "the kit's note")
 
-
-def test_a_cluster_that_is_begun_from_nothing_erases_no_revocation_for_an_earlier_backup(mishaps):
-    mishaps.start_nodes()
-    mishaps.enrol_sites("abc")
-    mishaps.operate("cluster backup backup")
-    mishaps.operate("roster revoke a")
-    begin_from_nothing(mishaps)
+    if way_on == "restore":
+        mishaps.restore()
+    else:
+        lost = (2, 3) if way_on == "survivor" else NODES
+        mishaps.lose(*lost)
+        mishaps.accept_loss(*lost)
+        mishaps.start_nodes()
+        mishaps.operate("cluster wait")
+    for node in NODES:
+        for line in "roster add a.admission --kit operator", "status --kit a", "status --kit former":
+            run = mishaps.attempt(f"{line} --replica {node}")
+            assert run.returncode != 0 and "revoked" in run.stderr, f"{line}: {run.stdout}{run.stderr}"
     mishaps.operate("roster add b.admission")
-    mishaps.operate("roster revoke b")
-    mishaps.restore()
-    assert [line["name"] for line in mishaps.audit("still_revoked")] == ["a", "b"]
+    wait_for(lambda: mishaps.attempt("status --kit b").returncode == 0, "the other site to be served")
+    mishaps.operate("roster revoke former --role reader")
+    mishaps.write("audit.jsonl", mishaps.attempt("audit export --kit operator", check=True).stdout)
+    mishaps.run("audit verify audit.jsonl --kit operator")

@@ -240,6 +240,7 @@ impl Gossip {
                     presence.seen_elsewhere(report.boot_id, &report.sites);
                     presence.rounds.hear(&report.rounds);
                     if self.peers.is_replica(peer.id) {
+                        self.peers.0.only_in_kits.write().add(&report.revocations);
                         report
                             .handovers
                             .iter()

@@ -12,6 +12,7 @@ use wardround_protocol::{NodeStatus, RoundId};
 use super::vitals::Condition;
 use crate::open_rounds::RoundNotes;
 use crate::presence::{PolledFor, SitesAndWeights};
+use crate::revocations::OnlyInKits;
 use crate::training_reports::StudyReports;
 
 /// The length of an echo. It is more than the largest packet, since a broken path may lose only full ones.
@@ -172,6 +173,7 @@ pub struct Report {
     /// What the machine's own clock says, and not the agreed time.
     pub clock: Time,
     pub is_clock_confirmed: bool,
+    pub revocations: OnlyInKits,
 }
 
 impl Report {

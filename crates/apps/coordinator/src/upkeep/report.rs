@@ -50,6 +50,7 @@ impl Reporter {
             )]
             clock: Time::now(),
             is_clock_confirmed: self.kit.clock.is_confirmed(),
+            revocations: self.gossip.peers.own_revocations(),
         }
     }
 

@@ -102,6 +102,18 @@ impl Ledger {
         (revoked, lines)
     }
 
+    /// Suspends the rules for deleting if a forced start came between the last decision and one of this term. That start may
+    /// have given up a later rule. The terms show it, as `history.rs` of the replica explains.
+    pub(super) fn allow_for_a_forced_start(&mut self, term: u64, audit: &Audit) {
+        const TERMS_PER_HISTORY: u64 = 1_000_000;
+        let is_forced = term % TERMS_PER_HISTORY < TERMS_PER_HISTORY / 2;
+        // A founding or a restore may begin with a forced start, which gives nothing up.
+        let has_come_since = self.term > 0 && term / TERMS_PER_HISTORY > self.term / TERMS_PER_HISTORY;
+        if is_forced && has_come_since && !audit.format.is_8() {
+            self.studies.iter_mut().for_each(Study::suspend_keep_rule);
+        }
+    }
+
     /// Agents ignore a list of nodes unless its revision is higher than any that they have seen, and the lost cluster's may
     /// have got anywhere. So a restored cluster counts on from its time of forming, in milliseconds.
     pub(super) fn skip_lost_revisions(&mut self) {

@@ -93,6 +93,10 @@ impl Study {
         self.rounds.strip_for_backup()
     }
 
+    pub(crate) fn suspend_keep_rule(&mut self) {
+        self.versions.suspend_rule();
+    }
+
     /// Goes on in a new cluster. `open_round` was under way when the backup was made.
     ///
     /// Sums may have been opened on the newest model after the backup, and the retry rule cannot know which. So no

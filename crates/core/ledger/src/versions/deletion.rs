@@ -81,7 +81,7 @@ impl Versions {
         self.standing_rule().map_or(left, kept).min(left)
     }
 
-    /// Whether the study has a rule that deletes nothing until it is given again, because the cluster was restored.
+    /// Whether the study has a rule that deletes nothing until it is given again, after a restore or a forced start.
     pub fn is_rule_suspended(&self) -> bool {
         *self.deletions.is_suspended
     }
@@ -215,7 +215,7 @@ impl Versions {
         self.deletions.spared.iter().filter_map(|&number| self.numbered(number))
     }
 
-    fn suspend_rule(&mut self) {
+    pub(crate) fn suspend_rule(&mut self) {
         *self.deletions.is_suspended |= self.standing_rule().is_some();
     }
 

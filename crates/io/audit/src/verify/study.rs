@@ -190,7 +190,9 @@ impl Study {
             }
             Event::DeletionAllowed { rule, .. } => {
                 let follows = |rule: &Retention, present: &Retention| {
-                    present.signed_at < rule.signed_at || (self.is_retention_suspended && present == rule)
+                    // From format 9 on, a forced start suspends a rule too, and that leaves no line.
+                    let may_be_suspended = self.is_retention_suspended || !format.is_8();
+                    present.signed_at < rule.signed_at || (may_be_suspended && present == rule)
                 };
                 let rule = rule.verify(root_key).ok().filter(|rule| rule.study == self.digest);
                 let rule = rule.filter(|rule| self.retention.iter().all(|present| follows(rule, present)));

@@ -165,7 +165,7 @@ impl Screen {
     }
 }
 
-const SUSPENDED_RULE: &str = "nothing since the restore, as the root may have changed its rule after the backup; give \
+const SUSPENDED_RULE: &str = "nothing since the restore or forced start, which may have lost a later rule of the root; give \
     its latest to `wardround study keep` again";
 
 fn describe(status: &Status) -> String {
