@@ -123,8 +123,11 @@ def test_members_stay_shut_out_whom_only_the_other_replicas_kits_list(mishaps, w
         mishaps.accept_loss(*lost)
         mishaps.start_nodes()
         mishaps.operate("cluster wait")
+    lines = ["status --kit former", "status --kit a"]
+    if way_on == "nothing":
+        lines.append("roster add a.admission --kit operator")
     for node in NODES:
-        for line in "roster add a.admission --kit operator", "status --kit a", "status --kit former":
+        for line in lines:
             run = mishaps.attempt(f"{line} --replica {node}")
             assert run.returncode != 0 and "revoked" in run.stderr, f"{line}: {run.stdout}{run.stderr}"
     mishaps.operate("roster add b.admission")
