@@ -1696,3 +1696,12 @@ These were replaced with the last fixes of the Python package.
 | `test_a_matrix_that_is_not_symmetric_is_no_hessian` | It has the same two matrices, but runs on real nodes and expects the refusal from `result`. A site's own check [refused honest matrices](bug-finite-differences.md). The accepted matrix must now also give the right fit. |
 | `test_each_round_of_a_flare_script_has_a_new_process…` | It demanded a fourth start after three rounds, [which was the bug](bug-flare-starts-once-more.md). It now demands exactly three, and that the first loads before it asks. |
 | `equal_tensors_need_an_answer_on_their_tie…` | It demanded that one of two equal tensors can be frozen without a question, [which was the bug](bug-split-tie-without-a-note.md). That now takes `tied = {}`, and freezing both still takes nothing. |
+
+## Founding, inodes and forced starts
+
+| Test or checker | As strict as before? |
+|---|---|
+| dst `founding.rs` | Stricter. Its operator no longer vouches for a disk. |
+| `test_a_node_runs_after_something_else_has_taken_its_last_inode` | Yes. It is no longer expected to fail. |
+| `the_leader_does_not_take_an_aggregators_word_for_what_was_dealt` | Yes. Its steps moved into a shared function. |
+| `audit verify` | **Looser.** In format 9 it accepts the rule for deleting that is in force a second time, since [a forced start suspends it](bug-forced-start-revives-a-rule.md) without a line. An older rule is still refused. |
