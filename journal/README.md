@@ -405,6 +405,11 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A replica that cannot catch up kept the lead](bug-full-replica-leads.md)
 - [A restarted trainer's update had the weight of the process before it](bug-stale-weight.md)
 - [A restore into two replicas never started](bug-restore-into-two.md)
+- [A study that used up the inodes stopped every replica](bug-inodes-used-up.md)
+- [Nodes served members whom their own kits listed as revoked](bug-revoked-only-in-the-kits.md)
+- [A forced start brought back a rule for deleting that the root had ended](bug-forced-start-revives-a-rule.md)
+- [A log that lagged erased a conviction from the kits](bug-kits-forget-a-conviction.md)
+- [A new cluster did not form if one founder lost power before another had a log](bug-founder-without-a-log.md)
 - [A restore reset local tensors, and kept ones filled a quota](bug-local-tensors-and-room.md)
 - [A round can start without the room for its uploads](bug-room-for-uploads.md)
 - [A rule for deleting took versions that the root wanted](bug-rule-deletes-wanted-versions.md)
@@ -609,7 +614,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A party that has reached only a thief since a rotation of the key still trusts the thief](bug-thief-after-rotation.md)
 - [A replica that is resumed with its memory skips the recovery gate](bug-resumed-with-memory.md)
 - [A replica that lies can destroy the log](bug-lying-replica.md)
-- [A replica that starts with a wrong clock, while another is down, misdates audit lines](bug-two-clocks-disagree.md)
+- [If two replicas restart while the third is down, a wrong clock on one misdates audit lines](bug-two-clocks-disagree.md)
 - [A restore with a fresh kit forgets the revocations and convictions after its backup](bug-restore-forgets-revocations.md)
 - [A retry in which another site is the idle one shows the nodes two sites' updates](bug-idle-sites-swap.md)
 - [A round can be lost for want of holders while a quorum is online](bug-too-few-holders.md)
@@ -623,7 +628,6 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A small study waits for the root where going on would expose a site](bug-retry-waits-for-root.md)
 - [A spoiler can go unnamed, or return](bug-spoiler-unnamed.md)
 - [A study stalls on a needed site whose few values cannot be blurred](bug-few-values-stall.md)
-- [A study that used up the inodes stopped every replica](bug-inodes-used-up.md)
 - [A sum that is only just balanced is still nearly its heaviest site's update](bug-heavy-site-shows.md)
 - [A target takes no notice of a scoring round or of going back, and settings lose their order](bug-small-faults-of-the-clients.md)
 - [A version can be the update of one site whose step dwarfs all the others](bug-large-update-shows.md)

@@ -1652,7 +1652,7 @@ A second reader, who wrote none of them, read the changes to existing tests, che
 | Test or checker | As strict as before? |
 |---|---|
 | `audit verify` and `weights.rs` in testing/checker (`cap_restored`) | **Were looser than the new rule needs,** since they let any study return to no cap. That was mended, which the reader checked too. They remain **looser, rightly,** in that a cap may return to that of the first model or of a copied version. No doctored log shows that either refuses a return. |
-| dst `founding.rs` (new, and then changed) | **Looser.** Seeds 78, 107, 110 and 353 stalled although all founders ran, and the script now has an operator vouch for a disk after 30 s. None of them is among the twenty that CI plays. The cause is the open bug `power-loss-with-one-gone`, but neither its entry nor an expected failure has this case, and the test does not limit how many seeds need the operator. |
+| dst `founding.rs` (new, and then changed) | **Looser.** Seeds 78, 107, 110 and 353 stalled although all founders ran, and the script now has an operator vouch for a disk after 30 s. None of them is among the twenty that CI plays. The cause is the open bug `power-loss-with-one-gone`, but neither its entry nor an expected failure has this case, and the test does not limit how many seeds need the operator. **Since undone:** the operator no longer helps, and [the stall is fixed](bug-founder-without-a-log.md). |
 | `a_spoiler_that_pleads_a_reboot_or_keeps_silent_is_suspended` | **Looser, as the product is.** The limit for a cheat that pleads a reboot rose from one lost round to two, which is what N20 promises. The old limit contradicted the test of an honest reboot, which looks the same. The silent case is unchanged. |
 | Three tests of debts in `wraps.rs` | Yes, with a changed workload. Each has a first wrap that uses up the pardon, and then its old case. The limit of 4 s stays. |
 | `audit verify` (inquests) | **Looser, as the product is.** From format 9 on, it accepts one pardon for each site, and in a study without noise it accepts a suspect's invitation after a pause. New tests pin both limits, but none shows that a study with noise is refused after the pause. |
@@ -1696,3 +1696,12 @@ These were replaced with the last fixes of the Python package.
 | `test_a_matrix_that_is_not_symmetric_is_no_hessian` | It has the same two matrices, but runs on real nodes and expects the refusal from `result`. A site's own check [refused honest matrices](bug-finite-differences.md). The accepted matrix must now also give the right fit. |
 | `test_each_round_of_a_flare_script_has_a_new_process…` | It demanded a fourth start after three rounds, [which was the bug](bug-flare-starts-once-more.md). It now demands exactly three, and that the first loads before it asks. |
 | `equal_tensors_need_an_answer_on_their_tie…` | It demanded that one of two equal tensors can be frozen without a question, [which was the bug](bug-split-tie-without-a-note.md). That now takes `tied = {}`, and freezing both still takes nothing. |
+
+## Founding, inodes and forced starts
+
+| Test or checker | As strict as before? |
+|---|---|
+| dst `founding.rs` | Stricter. Its operator no longer vouches for a disk. |
+| `test_a_node_runs_after_something_else_has_taken_its_last_inode` | Yes. It is no longer expected to fail. |
+| `the_leader_does_not_take_an_aggregators_word_for_what_was_dealt` | Yes. Its steps moved into a shared function. |
+| `audit verify` | **Looser.** In format 9 it accepts the rule for deleting that is in force a second time, since [a forced start suspends it](bug-forced-start-revives-a-rule.md) without a line. An older rule is still refused. |

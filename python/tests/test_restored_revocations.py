@@ -2,6 +2,8 @@
 
 import shutil
 
+import pytest
+
 from alliance import NODES
 from cluster import wait_for
 from mishaps import flip_a_bit
@@ -97,3 +99,39 @@ def test_a_site_that_got_a_new_key_after_the_backup_is_not_told_that_this_key_is
     assert "revoked" not in mishaps.attempt("status --kit a").stderr
     mishaps.operate("roster add a.admission")
     wait_for(lambda: mishaps.attempt("status --kit a").returncode == 0, "the new key to be served")
+
+
+@pytest.mark.parametrize("way_on", ["restore", "survivor", "nothing"])
+def test_members_stay_shut_out_whom_only_the_other_replicas_kits_list(mishaps, way_on):
+    mishaps.start_nodes()
+    mishaps.operate("cluster wait")
+    mishaps.enrol_sites("ab")
+    mishaps.run("alliance issue reader former --root root --out former")
+    mishaps.operate("cluster backup backup")
+    mishaps.end("node-1")
+    for member in "a", "former --role reader":
+        mishaps.operate(f"roster revoke {member}")
+    for node in 2, 3:
+        note = mishaps.folder / f"node-{node}/revoked.json"
+        wait_for(lambda it=note: it.exists() and "former" in it.read_text(), "the kit's note")
+
+    if way_on == "restore":
+        mishaps.restore()
+    else:
+        lost = (2, 3) if way_on == "survivor" else NODES
+        mishaps.lose(*lost)
+        mishaps.accept_loss(*lost)
+        mishaps.start_nodes()
+        mishaps.operate("cluster wait")
+    lines = ["status --kit former", "status --kit a"]
+    if way_on == "nothing":
+        lines.append("roster add a.admission --kit operator")
+    for node in NODES:
+        for line in lines:
+            run = mishaps.attempt(f"{line} --replica {node}")
+            assert run.returncode != 0 and "revoked" in run.stderr, f"{line}: {run.stdout}{run.stderr}"
+    mishaps.operate("roster add b.admission")
+    wait_for(lambda: mishaps.attempt("status --kit b").returncode == 0, "the other site to be served")
+    mishaps.operate("roster revoke former --role reader")
+    mishaps.write("audit.jsonl", mishaps.attempt("audit export --kit operator", check=True).stdout)
+    mishaps.run("audit verify audit.jsonl --kit operator")

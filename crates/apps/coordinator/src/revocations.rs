@@ -1,11 +1,43 @@
 //! A node's note of the members that are shut out. It is in the kit, which outlives the data folder, so that the restore
 //! of an earlier backup does not let them in again.
+//!
+//! A ledger can still lack a revocation, after a restore with another kit, a forced start or a start from nothing. The
+//! replicas tell each other of those, and every node refuses such a member all the same.
+
+use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
-use wardround_identity::{Digest, Kit, codec};
+use wardround_identity::{Digest, Kit, Membership, Name, PublicKey, Role, codec};
 use wardround_ledger::Revocations;
+use wardround_protocol::{AllianceEvent, Event, Line};
+
+/// The sites and staff that a kit shows as revoked, and its node's ledger does not. Convictions are left out, since a node
+/// that lags cannot know whether one was lifted.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct OnlyInKits {
+    site_keys: BTreeSet<PublicKey>,
+    staff: BTreeSet<(Role, Name)>,
+}
+
+impl OnlyInKits {
+    /// It may block.
+    pub fn of(kit: &Kit, in_ledger: &Revocations) -> Self {
+        let noted = in_kit(kit).unwrap_or_default();
+        Self { site_keys: &noted.site_keys - &in_ledger.site_keys, staff: &noted.staff - &in_ledger.staff }
+    }
+
+    pub fn add(&mut self, other: &Self) {
+        self.site_keys.extend(&other.site_keys);
+        self.staff.extend(other.staff.iter().cloned());
+    }
+
+    pub fn revokes(&self, member: &Membership) -> bool {
+        member.role == Role::Site && self.site_keys.contains(&member.key)
+            || self.staff.contains(&(member.role, member.name.clone()))
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct Checked {
@@ -29,11 +61,13 @@ pub fn in_kit(kit: &Kit) -> Result<Revocations> {
 
 /// Adds the ledger's revocations to the kit's. It may block.
 ///
-/// A revocation is for good, so the kit keeps it even if the ledger has gone back. Only a conviction can be lifted.
-pub fn note(kit: &Kit, mut revocations: Revocations) {
+/// A revocation is for good, so the kit keeps it even if the ledger has gone back. Only a conviction can be lifted,
+/// and only that of a key in `may_be_pardoned`.
+pub fn note(kit: &Kit, mut revocations: Revocations, may_be_pardoned: &BTreeSet<PublicKey>) {
     let known = in_kit(kit).ok();
     if let Some(known) = known.clone() {
         revocations.site_keys.extend(known.site_keys);
+        revocations.convicted_keys.extend(&known.convicted_keys - may_be_pardoned);
         revocations.staff.extend(known.staff);
         revocations.nodes.extend(known.nodes);
     }
@@ -44,6 +78,17 @@ pub fn note(kit: &Kit, mut revocations: Revocations) {
     let text = serde_json::to_string(&checked).expect("it has only lists of text");
     if let Err(error) = kit.store_revocations(&text) {
         warn!(%error, "the kit cannot record who is revoked, so a restore with it forgets revocations after the backup");
+    }
+}
+
+/// The site that this audit line reinstates, if any.
+pub fn reinstated_by(line: &str) -> Option<Name> {
+    if !line.contains("reinstated") {
+        return None;
+    }
+    match serde_json::from_str::<Line>(line).ok()?.event {
+        Event::Alliance(AllianceEvent::Reinstated { site, .. }) => Some(site),
+        _ => None,
     }
 }
 

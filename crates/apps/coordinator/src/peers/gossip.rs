@@ -230,7 +230,8 @@ impl Gossip {
                     }
                     // A slow report tells the time of a while ago.
                     let is_prompt = began.elapsed() < timing.suspicion();
-                    self.peers.hear_clock(peer.id, is_prompt.then_some(report.clock));
+                    self.peers
+                        .hear_clock(peer.id, is_prompt.then_some((report.clock, report.is_clock_confirmed)));
                     self.vitals.hear(report.condition.clone());
                     match report.status.sickness {
                         None => self.failures.note_working(peer.id, report.boot_id),
@@ -238,6 +239,9 @@ impl Gossip {
                     }
                     presence.seen_elsewhere(report.boot_id, &report.sites);
                     presence.rounds.hear(&report.rounds);
+                    if self.peers.replicas_even_at_the_start().contains(&peer.id) {
+                        self.peers.0.only_in_kits.write().add(&report.revocations);
+                    }
                     if self.peers.is_replica(peer.id) {
                         report
                             .handovers
