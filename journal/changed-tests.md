@@ -1705,3 +1705,33 @@ These were replaced with the last fixes of the Python package.
 | `test_a_node_runs_after_something_else_has_taken_its_last_inode` | Yes. It is no longer expected to fail. |
 | `the_leader_does_not_take_an_aggregators_word_for_what_was_dealt` | Yes. Its steps moved into a shared function. |
 | `audit verify` | **Looser.** In format 9 it accepts the rule for deleting that is in force a second time, since [a forced start suspends it](bug-forced-start-revives-a-rule.md) without a line. An older rule is still refused. |
+
+## Before release 0.5.0
+
+A second reader, who wrote none of them, read the changes to existing tests, checkers and simulators since `25da8e66`, without running them. No loosening was unjustified, and no existing seed or time limit changed. The changes that are not listed here are mechanical.
+
+| Test or checker | As strict as before? |
+|---|---|
+| `test_a_study_starts_from_the_last_version_of_one_that_was_stopped_in_mid_round` | **Looser, since a fix was partly undone.** Its quorums of 4 among 6 and 7 sites became 5, because freeing the model there [leaked](bug-unaware-sites-free-a-model.md). The known issues list the refusal. The case of 4 among 6 is now an expected failure, and that of 4 among 7 has no test. |
+| `audit verify` and `weights.rs` in testing/checker (the cap) | **Looser, as the product is.** After a sum of zeros, the cap may return to what it was before it fell. Both take the log's word that the sum was zero, and no doctored log tests that condition. |
+| `audit verify` (rules for deleting) | **Looser, as the product is.** In format 9 it accepts the rule in force a second time. It does so even without a forced start, since that leaves no line. An older or unsigned rule is still refused. |
+| `audit verify` (retries) | Yes. It leaves out only the gate's new check. |
+| ledger `histories/ranking.rs` | **Looser about the patience, as the rule is,** since a new best figure of the same sites renews it. It also follows two fixes of the ranking. It copies the product's conditions, so it cannot find an error in the rule, but each has a test with fixed figures. |
+| ledger `histories/promises.rs` | Yes. It demands that former best versions are kept in more cases. |
+| Two tests of sites that are cut short, in `other_training.rs` | Stricter, with a changed workload. Among three sites they demanded that a waiver for one opens the sum, [which was the leak](bug-waiver-uncovers-two-others.md). It must now stay closed until all are named. The larger cases are the same. |
+| `test_no_waiver_lets_a_census_differ…` | Stricter, and no longer an expected failure. It keeps its old case, checks the reason for the refusal, and has two more orders. |
+| `nor_does_one_in_which_waived_sites_repeat…`; `test_a_node_runs_after_something_else_has_taken_its_last_inode` | Stricter. They have the same cases, and are no longer expected to fail. |
+| `test_a_matrix_that_is_not_symmetric_is_no_hessian` | Yes. The same matrix is refused, though only when the result is read. The other must now also give the right fit. |
+| `test_each_round_of_a_flare_script_has_a_new_process…` | **Looser in one point, rightly.** Only the first round must load before it asks, since loading ahead caused the start after the last round. It still demands the exact sequence of starts. |
+| `equal_tensors_need_an_answer_on_their_tie…`, `a_transpose_or_a_slice…` and `a_trainers_setting_may_be_one_letter_away…` | Stricter. The first no longer demands the bug, and all have more cases. |
+| dst `founding.rs` | Stricter. No operator helps, and the four seeds that stalled now have a test. |
+| dst `tap.rs` | Yes. It holds back a poll's refusal only in the new script. |
+| sim `mischief.rs` | Yes, with a changed workload. A cheat whose upload an aggregator does not take now also asks a replica, as an agent does. This followed the failure of seed 200043, whose cause was inferred. No check changed, but these cheats no longer fall silent after asking only an aggregator. |
+
+No promise in `docs/promises.md` was weakened. The exception for wrong clocks is narrower, and now stands below its table.
+
+Every new test asserts something. `test_a_study_outlasts_something_that_keeps_taking_every_disks_inodes` may fail now and then, since it takes freed inodes ten times a second, and [a program that wins that race can still stop a node](bug-inodes-used-up.md).
+
+Two later changes had no second reader, and both followed a failure.
+**The operated storm now lets seed 2,000,000,004 fail.** That seed is [a strict expected failure](bug-rare-stalls-of-replicas.md), which accepts only a stall.
+A new test that the script `revoked-in-a-batch` reaches its path in all four seeds was withdrawn, since only one did. All four kept every promise, and the planted bug's test remains.

@@ -28,8 +28,25 @@ Each test used the unchanged programs as real processes, repeated every find, an
 | QJ | The fixes of the gate and the figures | `0355a3c8` | 7 |
 | QK | The fixes of the best version and the Python package | `0355a3c8` | 11 |
 | QL | The fixes of QJ and QK | `3c0417d4` | 7 |
+| YD | The core, with a record of clients | `25da8e66` | 3 |
+| ZD | The clients and algorithms | `25da8e66` | 11 |
+| SD | The operator's tools and the upgrade | `25da8e66` | 3 |
+| QM | The fixes of QI to QL | `25da8e66` | 8 |
+| QN | The fixes of YD, and those of QM in the ledger and the agent | A draft of release 0.5.0 | 2 |
 
 A few bugs were found twice. About half of the finds from Q on were caused by a fix, or were a gap in one. Most of those came from two fixes that were each tested alone, such as the check for a stale weight beside the site that only scores.
+
+## Leads that nobody has tried
+
+The fixes of SD and ZD were read independently, but not run. That reading left these leads.
+
+- Any replica's `revoked.json` can now have every node refuse a member, even an operator. A revocation that only one kit holds may lapse while that replica is down, and a download under way ignores it.
+- A forced start may miss a keep rule before a restored cluster's first round. A conviction that it loses stays in the kits, and a later restore may revoke that site.
+- The hidden spare files may make an emptied data folder look used.
+- After a restart, FLARE's training loss may again be ranked against the validation loss.
+- Spawned generators may still give every patient the same numbers, and `newton` may take a missing derivative for zero.
+- `task.evaluate` may refuse a small site whose several labels each have one case.
+- Two SCAFFOLD studies of release 0.4.0 in one folder may delete each other's controls.
 
 ## The promises
 
@@ -39,6 +56,7 @@ A few bugs were found twice. About half of the finds from Q on were caused by a 
 | Y | 12 | 120 | 73 |
 | YB | 36 | 140 | 29 |
 | YC | 37 | 150 | 18 |
+| YD | 65, of which 51 follow from known issues | 101 | 39 |
 
 Y broke B8, B15, D10, D15, D31, D38, N5, N16, N17, N41, N58 and N88, all through its five finds. *Held* means only that these runs, with 4 to 20 sites, did not break the promise. [The known issues](../README.md#known-issues) break more. None of about 1,400 versions that were saved under faults was lost or wrong.
 

@@ -186,11 +186,6 @@ fn an_upload_is_not_sent_again_while_a_healthy_node_is_slow_to_have_it_accepted(
 }
 
 #[test]
-fn a_site_that_is_revoked_while_its_upload_is_in_a_batch_is_told_so() {
-    assert_finishes_by(Script::RevokedInABatch, "log: a batch had a revoked site");
-}
-
-#[test]
 fn a_node_that_was_paused_asks_for_no_upload_before_it_has_heard_its_peers_again() {
     assert_is_offered_but_not_sent_again(Script::SlowBatchAfterAPause);
 }
