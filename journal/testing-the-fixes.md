@@ -77,3 +77,11 @@ We ran `wardround sim scenarios/NAME.toml` with release builds of 0.4.0 and of `
 | `consortium` | Five versions, s | 185, 187, 184 | 190, 187 |
 
 Small rounds are an eighth slower. We did not measure which fix causes that. [The gate's entry](one-gate.md) has the cost in waits for the root.
+
+These are three alternating runs of 0.4.0 and of `4b2e277e`, which has the code of 0.5.0, on 32 quiet EPYC cores. Each figure is the time for all versions, in seconds.
+
+| Scenario | 0.4.0 | 0.5.0 |
+|---|---|---|
+| `small_rounds` | 6.1, 5.9, 6.0 | 6.9, 6.9, 6.9 |
+| `far_rounds` | 26.1, 26.1, 25.9 | 26.9, 26.2, 26.3 |
+| `consortium` | 181.1, 179.4, 182.1 | 182.7, 183.8, 181.5 |
