@@ -14,7 +14,7 @@ From reading the code, two rounds of a study with `train = false` have the same 
 | Log no figures of a model that another study has scored | No saved model could be validated |
 | A site reports on each model in only one study | It also covers two clusters, but no saved model could be scored again |
 
-**The fix** (K27) keeps the retry rule for figures by the model's hash, across studies. [The ledger](../crates/core/ledger/src/figures_apart.rs) hides a figure if an earlier round on that model had one of the same name, and their sites differ in one or two. No round waits for it.
+**The fix** (K27) keeps the retry rule for figures by the model's hash, across studies. [The ledger](../crates/core/ledger/src/studies/figures_apart.rs) hides a figure if an earlier round on that model had one of the same name, and their sites differ in one or two. No round waits for it.
 A site whose own figures are shown does not count, and `accepted_risks = ["same_model"]` lifts the rule between studies.
 
 The record of opened sums already has each round's sites. So the ledger gains only a note of which figures each version has shown, and how many counted sites each lacked. Without it, one dropout in a study with `train = false` would hide every later round too.
@@ -29,7 +29,7 @@ Later independent tests found three more ways. Two absent sites whose own figure
 
 The same eight sites evaluated a model twice, and one had admitted a patient in between, whose loss followed to nine digits (YB3). Each study now notes the weights that its sites declare, and the same sites' figure is hidden if one or two of those differ. It is also hidden if its number of records differs by less than the least cell from the earlier one's.
 
-And the figures of the north, the south and all nine sites gave the ninth. The ledger now [eliminates](../crates/core/ledger/src/combined_figures.rs) over up to 32 earlier sets on the model, and hides a figure with which some combination has only one or two sites.
+And the figures of the north, the south and all nine sites gave the ninth. The ledger now [eliminates](../crates/core/ledger/src/disclosure/combined_figures.rs) over up to 32 earlier sets on the model, and hides a figure with which some combination has only one or two sites.
 A test of that (QE3) still got a new patient from two regions and the whole, and from a second study with another `max_samples`. So it eliminates once more without the sites whose weight has changed, and compares weights up to the lower of the two caps. A new key is noticed only between two figures of the same sites. [Seven more gaps](bug-new-patient-in-figures.md) were closed after that.
 
 **What is left.** Records that change at one site go unnoticed if its weight stays, and their number changes by none or by many. [No rule can recognize nearly equal models](bug-nearly-equal-models.md). A loss changes smoothly with the model, so a rule would have to hide the figures of all models within some distance. A late step of training is as short as any such distance, so every round after a dropout would lose its figures.

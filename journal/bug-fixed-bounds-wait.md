@@ -14,7 +14,7 @@ Since [the fix for tiny steps](bug-tiny-steps.md), a hostile trainer can cause t
 **The fix.** After two such repeats, the leader cuts the sites of the opened sums into groups, which sit out by turns. A round that lacks either the hostile site or the outlier is saved, under the same bound.
 The groups are as large as the quorum allows, and have at least three sites. In the test, studies of 8 to 12 sites saved their version within six attempts. Before, the smallest had all its twenty attempts repeated.
 
-**What we did not take.** Halving the suspects, as for [rejected sums](../crates/core/ledger/src/standing/rejected_sums.rs), or drawing a new set each time, would end the wait too. But the nodes can subtract the size reports of any two attempts, so either would [show them single sites' sizes](bug-size-classes.md).
+**What we did not take.** Halving the suspects, as for [rejected sums](../crates/core/ledger/src/study/standing/rejected_sums.rs), or drawing a new set each time, would end the wait too. But the nodes can subtract the size reports of any two attempts, so either would [show them single sites' sizes](bug-size-classes.md).
 Groups that never overlap show only a group's reports together. The price is that one or two sites may be left over when exactly three can sit out. If those are the outlier and the hostile site, the study still waits.
 
 **The cost.** Sites that sit out miss that one version. If all the updates have truly grown, no group helps, and the study waits for the root as before.

@@ -11,4 +11,4 @@ By reading, we found a second way. A node goes on naming a site for up to one ho
 **The fix.** A site's first poll after going back lasts at most a second. And the leader remembers both of two nodes that name a site in turn.
 We did not give every site the longer time after a node's failure, because each true dropout would then delay that round by up to 44 s.
 
-**The tests.** The episode `frozen-after-its-return` broke its promise without the fix, and kept it with the fix, once each. The second way has only a unit test in [`presence.rs`](../crates/apps/coordinator/src/presence.rs), which was not run without the fix.
+**The tests.** The episode `frozen-after-its-return` broke its promise without the fix, and kept it with the fix, once each. The second way has only a unit test in [`presence.rs`](../crates/apps/coordinator/src/peers/presence.rs), which was not run without the fix.

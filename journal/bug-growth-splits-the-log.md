@@ -15,7 +15,7 @@ No gate can mend this, since the three founders may hold exactly the bytes that 
 
 ## The fix
 
-The ledger keeps each former set of replicas of which more than half are still replicas ([`former_replicas.rs`](../crates/core/ledger/src/former_replicas.rs)). A change that lets more disks be lost is compared with each set of which more than half could then be lost.
+The ledger keeps each former set of replicas of which more than half are still replicas ([`former_replicas.rs`](../crates/core/ledger/src/alliance/former_replicas.rs)). A change that lets more disks be lost is compared with each set of which more than half could then be lost.
 A replica that restarts in a set of three must hear both others, so such a set cannot come back while one of its nodes knows better or never runs.
 
 | The former set | What happens | Why that is enough |

@@ -10,7 +10,7 @@ Three bytes of garbage stopped every replica, again at each restart. A decision 
 | What an aggregator could do | What happens now |
 |---|---|
 | Lead, vote, or send a snapshot | Raft takes only probes, barriers and proposals from it |
-| Propose anything | The leader decodes each command, and [takes only](../crates/core/ledger/src/aggregators.rs) what the aggregator says of itself and of its refusals, and what a site has signed. It checks the signatures again, and gives the entry its own time |
+| Propose anything | The leader decodes each command, and [takes only](../crates/core/ledger/src/round/aggregators.rs) what the aggregator says of itself and of its refusals, and what a site has signed. It checks the signatures again, and gives the entry its own time |
 | Fill the audit log with `refused` lines | It keeps to 50 lines a second after a burst of 3,000, and the leader holds it to twice that |
 | Help a hostile holder to frame a dealer, by calling a forged share genuine | The leader compares each holder's message with the dealt shares itself. Only replicas examine answers to inquests |
 | Fill a replica's disk or memory | Replicas take no models from it. They take files of shares and batches only for an open round, and [only so many](../crates/apps/coordinator/src/api/aggregator.rs) |

@@ -8,7 +8,7 @@
 **The cause.** A node [steps aside](sick-nodes.md) if a majority of the replicas are far more prompt than it is. Each of these two heard only three peers, which are a majority, and one of those was the other late node.
 The nodes that heard a prompt majority said so, but their word was taken only by a node that heard no majority at all.
 
-**The fix** is in [`rule.rs`](../crates/apps/coordinator/src/sickness/rule.rs). A node takes that word whenever it does not hear every replica. With three replicas nothing changes.
+**The fix** is in [`rule.rs`](../crates/apps/coordinator/src/health/sickness/rule.rs). A node takes that word whenever it does not hear every replica. With three replicas nothing changes.
 Both followers now step aside, and the longest gap between versions was 4.8 s in six runs of these two cases.
 
 **The test** is `two_late_nodes_of_five_that_miss_a_prompt_one_do_not_excuse_each_other`, in the same file.

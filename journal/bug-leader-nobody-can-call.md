@@ -6,7 +6,7 @@ The two followers had a working link, yet the round hung until the cuts were hea
 **The cause.** The leader's own calls still reached a majority, so Raft kept it. But too few could send it their proposals. [It should have stepped aside](sick-nodes.md), which it does only if a majority is far more prompt.
 A follower that it could not call got no entries, and so was just as late. The leader thus made the lateness that excused it.
 
-**The fix.** A leader that has lacked working links with a majority for 5 s [hands over](../crates/apps/coordinator/src/sickness/mod.rs) to any peer that is late with nothing. The followers then catch up, and the usual rule applies to the former leader.
+**The fix.** A leader that has lacked working links with a majority for 5 s [hands over](../crates/apps/coordinator/src/health/sickness/mod.rs) to any peer that is late with nothing. The followers then catch up, and the usual rule applies to the former leader.
 It does not step aside for this, so the rule still cannot take a majority out of work.
 
 **The tests.** The script `uncallable-leader` of [the deterministic simulation](../testing/dst/README.md#scripted-runs) stalled in 24 seeds of 24 without the fix, and in none of 200 with it.

@@ -31,7 +31,7 @@ With two such logs of three, the operator could only choose the third, which may
 
 - The mark and its outline give the id of the last entry that the node had, in its log or in its snapshot. The command walks back from there to the snapshot, and fails if an entry is missing. It drops only entries that the snapshot covers or has overruled.
 - The node keeps its vote. If the snapshot is from a later term, the node enters that term with its vote spent.
-- Only folders with the same [cluster id](../crates/apps/coordinator/src/cluster_id.rs) count, and each founding or restore draws a new one. Of each folder only the latest log counts. If two entries have one id and differ, no other snapshot is used at all.
+- Only folders with the same [cluster id](../crates/apps/coordinator/src/startup/cluster_id.rs) count, and each founding or restore draws a new one. Of each folder only the latest log counts. If two entries have one id and differ, no other snapshot is used at all.
 - A record counts only if it follows the file's first page or another record that counts, or if the file's outline says that one begins there. So a command's bytes never do.
 - A forced start on an old disk keeps the cluster id, but begins another history. The runbook therefore forbids mending with logs from before it. The command notices such a log only if an entry conflicts, and otherwise gives it a snapshot of the other history.
 

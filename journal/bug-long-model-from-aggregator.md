@@ -5,7 +5,7 @@ One that lied could answer with up to 4 GiB, all of which the replica held in me
 
 **The cause.** A file was asked for by its hash alone, so the only limit was that of the largest model that any study may have.
 
-**The fix.** An aggregator is [asked only for a study's newest model](../crates/apps/coordinator/src/files/fetch.rs), which is all that it keeps, and only once the replicas have failed to give it. The ledger knows that model's length, and no more is read.
+**The fix.** An aggregator is [asked only for a study's newest model](../crates/apps/coordinator/src/store/files/fetch.rs), which is all that it keeps, and only once the replicas have failed to give it. The ledger knows that model's length, and no more is read.
 The replicas are asked again meanwhile, so a slow answer delays nothing that they can give. An aggregator that sends less than 64 KiB a second, or wrong bytes, is passed over for the next. Files of shares are fetched only from replicas, which [now have all the copies](bug-accepted-updates-lost.md).
 
 **The tests.** `a_replica_reads_no_more_from_an_aggregator_than_the_model_that_it_asked_for` and `the_replicas_get_the_last_copy_of_the_newest_model_from_an_aggregator`, in `cargo test --workspace --test alliance aggregator::`.

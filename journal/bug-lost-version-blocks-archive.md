@@ -19,7 +19,7 @@ A node now turns to the archive if no node gives bytes that the archive has, bot
 Repeated orders, an unknown version, a site's kit, a backup and its restore, the refill of an empty replica and `audit verify` all held. `test_no_node_deletes_a_sound_version_that_archiving_passes_over` fails if the version is left out of the replicas' files.
 
 **A second review** found no way for archiving to delete a last copy, with the nodes' copies damaged, or one store's or both. But the archive did not stand in while the repeated version was the study's newest. Neither version could then be fetched, and the study stood still without saying why.
-The archive is now the last source of [every file that a node fetches](../crates/apps/coordinator/src/files/mod.rs), if the ledger says that it has it, so the replicas also get their copies back. The test is `test_a_study_that_has_just_gone_back_goes_on_from_the_archive_if_its_model_is_damaged`.
+The archive is now the last source of [every file that a node fetches](../crates/apps/coordinator/src/store/files/mod.rs), if the ledger says that it has it, so the replicas also get their copies back. The test is `test_a_study_that_has_just_gone_back_goes_on_from_the_archive_if_its_model_is_damaged`.
 
 **A third review** gave the stores flipped, swapped, lengthened, missing and hung copies, and none was served or trained on, archiving mended them, and a hung archive held up no round that did not need it, though it delayed the refill of a replica by 60 s.
 With no sound copy anywhere, [`status` did not yet say why the study waits](bug-lost-model-unexplained.md).

@@ -21,4 +21,4 @@ Treating a damaged file as missing would let a single replica found a new cluste
 Every node has the same bytes in both runs, and hears only the others. The nodes must go on in the first, so they do in the second. That covers any further step that we might demand for a founding, because the moment can be just after that step. `test_nodes_whose_kits_are_put_back_to_before_the_first_start_found_no_second_cluster` is expected to fail.
 Such nodes [begin a history of their own](bug-restored-machines-reuse-ids.md), so that the two logs are never joined. [Asking the sites](bug-copies-of-removed-nodes.md#asking-the-sites-does-not-close-it) would not stop them.
 
-**The tests.** [`milestone/tests.rs`](../crates/apps/coordinator/src/milestone/tests.rs) flips every bit and has each rule. `test_with_no_volume_mounted_the_nodes_found_no_second_cluster`, `test_nodes_whose_kits_were_never_writable_found_no_second_cluster` and `test_a_forced_start_is_undone_as_the_runbook_says_even_after_it_has_logged_something` use real nodes.
+**The tests.** [`milestone/tests.rs`](../crates/apps/coordinator/src/startup/milestone/tests.rs) flips every bit and has each rule. `test_with_no_volume_mounted_the_nodes_found_no_second_cluster`, `test_nodes_whose_kits_were_never_writable_found_no_second_cluster` and `test_a_forced_start_is_undone_as_the_runbook_says_even_after_it_has_logged_something` use real nodes.

@@ -23,7 +23,7 @@ With long queues, heartbeats came a whole round trip apart. After a second we ga
 
 Peers got no port of their own. A new connection between nodes still waits behind a crowd of handshakes from the same address, but a late heartbeat no longer costs its connection. We have not repeated the run with 10,000 sites. Queues of more than 3 s that uploads cause still bring elections.
 
-**The test.** `sixty_downloads_leave_a_link_of_five_megabits_prompt_enough_for_heartbeats` in [`throttle.rs`](../crates/apps/coordinator/src/throttle.rs). It runs the real throttle against a model of the link in virtual time, and is unchanged.
+**The test.** `sixty_downloads_leave_a_link_of_five_megabits_prompt_enough_for_heartbeats` in [`throttle.rs`](../crates/apps/coordinator/src/resources/throttle.rs). It runs the real throttle against a model of the link in virtual time, and is unchanged.
 `connections_that_stall_cause_no_election` and `queues_that_grow_to_two_seconds_cause_no_election` in [`elections.rs`](../crates/io/replica/tests/cluster/elections.rs) both failed before the fix.
 The second was first written to demand a commit while round trips took 2 s. That was a wrong guess: `openraft` takes no proposal unless a majority has answered a request of the last 0.85 s. Such queues therefore still pause the log, but it goes on in the same term once they drain, which is what the test now demands.
 

@@ -11,7 +11,7 @@ No log among the three knew of the growth. Node 3's kit did, but the recovery ga
 
 ## The fix
 
-Whenever a node applies an entry that leaves a new set of more than three replicas, it writes a *milestone* into its kit: the cluster id, the entry's index and the replicas ([`milestone.rs`](../crates/apps/coordinator/src/milestone/mod.rs)).
+Whenever a node applies an entry that leaves a new set of more than three replicas, it writes a *milestone* into its kit: the cluster id, the entry's index and the replicas ([`milestone.rs`](../crates/apps/coordinator/src/startup/milestone/mod.rs)).
 It sends that with every answer to another node, even while its folder is empty. A node does not start while the best log that its gate has found ends before a milestone of its cluster.
 Nodes 1 and 2 must both hear node 3, so they wait, and `wardround status` names the replicas that they wait for.
 

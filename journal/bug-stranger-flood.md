@@ -11,7 +11,7 @@ That is about 70 kB a day for each node that is flooded. Pausing gains a caller 
 Every refusal still has its line before its caller hears of it. A request that comes when no line is due within 10 s is not served and is given no verdict: it gets HTTP 503 at once, as it would without a majority.
 It is counted all the same, in the `count` of the next line, so the auditor and the alert `ManyRefusals` still see the flood's size. Only the count since the last line is lost if the node stops.
 
-**The tests.** `test_a_stranger_that_keeps_calling_soon_stops_adding_audit_lines` in [`test_outsiders.py`](../python/tests/test_outsiders.py), and `a_day_of_requests_by_a_caller_that_is_shut_out_adds_few_lines` in [`refusals.rs`](../crates/apps/coordinator/src/refusals/mod.rs).
+**The tests.** `test_a_stranger_that_keeps_calling_soon_stops_adding_audit_lines` in [`test_outsiders.py`](../python/tests/test_outsiders.py), and `a_day_of_requests_by_a_caller_that_is_shut_out_adds_few_lines` in [`refusals.rs`](../crates/apps/coordinator/src/api/refusals/mod.rs).
 
 **The cost.** During a flood, most strangers hear "try again" and not `unknown_credential`, and their requests are logged up to five minutes late. A former member that names many rounds takes up to nine lines at once, and then waits nine times as long.
 

@@ -41,7 +41,7 @@ So a node files what it keeps under a `RoundId`, and asks `Cursors` whether that
 ## Each study's own tasks in the node
 
 A later review found that the formats were ready for many studies and the node was not: 25 lines in 15 files asked the ledger for "the current study", and every log entry woke every waiting task.
-Each study now has its own scheduler, finisher, batcher, replication task and storing task, and [its own channels](../crates/apps/coordinator/src/signals.rs) on which they and its sites' polls wait.
+Each study now has its own scheduler, finisher, batcher, replication task and storing task, and [its own channels](../crates/apps/coordinator/src/resources/signals.rs) on which they and its sites' polls wait.
 
 The tasks of a finished study are not stopped. They wait on channels that no longer change, which costs nothing. Stopping them would have needed a rule for who removes the last round's batches, and another for a study that is extended after it has finished.
 

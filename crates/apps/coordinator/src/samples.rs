@@ -10,13 +10,13 @@ use wardround_protocol::*;
 use wardround_samples::{Maker, Samples, assert_every_type_is_sampled, variants};
 
 use crate::backup::Snapshot;
-use crate::chunk_transfer::{ChunkSet, Received};
-use crate::milestone::Milestone;
+use crate::peers::chunk_transfer::{ChunkSet, Received};
 use crate::peers::vitals::Condition;
 use crate::peers::{
     Copied, CopyLabel, FileLabel, FileList, Made, Order, Part, PartialSum, RangeOutcome, Report, SumHead,
     SumLabel, Wanted, WantedBytes, WantedChunks, WantedRow, WantedSlices, WantedSum,
 };
+use crate::startup::milestone::Milestone;
 
 const CRATES: &[&str] = &[
     "apps/coordinator",
@@ -162,7 +162,7 @@ fn log_and_snapshot() -> Samples {
         .binary::<Decision>("Decision")
         .binary::<Entry>("Entry")
         .json::<Milestone>("Milestone")
-        .json::<crate::milestone::Record>("Record")
+        .json::<crate::startup::milestone::Record>("Record")
         .binary::<Ledger>("Ledger")
         .binary::<Snapshot>("backup")
         .ledgers(&["Ledger", "backup"]);
@@ -261,7 +261,7 @@ fn documents() -> Samples {
             }],
         )
         .json::<Signed<Restoration>>("Restoration")
-        .json::<crate::revocations::Checked>("revoked.json")
+        .json::<crate::startup::revocations::Checked>("revoked.json")
         // The header of a model's file has these.
         .json::<Statistic>("Statistic")
         .json::<wardround_protocol::Risk>("Risk")

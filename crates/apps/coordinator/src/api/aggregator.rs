@@ -15,7 +15,7 @@ use wardround_secagg::EncryptedShares;
 use super::failure::{Failure, Reply};
 use crate::log::Log;
 use crate::peers::FileLabel;
-use crate::shares::Shares;
+use crate::store::shares::Shares;
 
 /// How many times over an aggregator may have the shares of every invited site stored. Sites deal again after trouble.
 const DEALS_PER_SITE: usize = 8;

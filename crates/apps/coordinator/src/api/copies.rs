@@ -11,9 +11,9 @@ use super::call::Call;
 use super::cluster::{keep_model, unreadable};
 use super::failure::{Failure, Reply};
 use super::heartbeats::Heartbeats;
-use crate::files::Files;
 use crate::peers::FileLabel;
 use crate::peers::gossip::Gossip;
+use crate::store::files::Files;
 use crate::upkeep::archive::Archive;
 
 /// The version that an act would copy.

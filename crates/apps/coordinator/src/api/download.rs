@@ -17,10 +17,10 @@ use wardround_protocol::Version;
 use super::cluster::unreadable;
 use super::failure::{Failure, Reply};
 use super::heartbeats::Heartbeats;
-use crate::files::Files;
 use crate::log::{Log, LogView};
-use crate::study_queues::StudyQueues;
-use crate::throttle::Throttle;
+use crate::resources::study_queues::StudyQueues;
+use crate::resources::throttle::Throttle;
+use crate::store::files::Files;
 use crate::upkeep::archive::Archive;
 
 /// Sends models from the disk or from the archive.

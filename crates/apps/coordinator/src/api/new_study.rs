@@ -17,9 +17,9 @@ use super::failure::{Failure, Reply};
 use super::heartbeats::Heartbeats;
 use super::operator::MAX_OPERATION_BYTES;
 use super::{cluster, same_model};
-use crate::chunk_transfer::Pieces;
-use crate::files::{Files, NewFile, Unusable};
+use crate::peers::chunk_transfer::Pieces;
 use crate::peers::gossip::Gossip;
+use crate::store::files::{Files, NewFile, Unusable};
 
 pub async fn start(
     State(gossip): State<Arc<Gossip>>,

@@ -20,8 +20,8 @@ use super::call::Call;
 use super::download::{Downloads, while_in_good_standing};
 use super::failure::{Failure, Reply};
 use super::heartbeats::Heartbeats;
-use crate::monitor::Monitor;
-use crate::presence::Presence;
+use crate::health::monitor::Monitor;
+use crate::peers::presence::Presence;
 
 pub async fn model(
     State(downloads): State<Arc<Downloads>>,

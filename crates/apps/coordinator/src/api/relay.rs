@@ -12,10 +12,10 @@ use super::aggregator::{Quotas, Work};
 use super::call::Call;
 use super::failure::{Failure, Reply};
 use super::peer::promise;
-use crate::chunk_transfer::{Reader, pieces_of};
 use crate::intake::Intake;
 use crate::intake::relay::receive::Receiver;
 use crate::peers::SumLabel;
+use crate::peers::chunk_transfer::{Reader, pieces_of};
 
 pub async fn take_sum(
     State(intake): State<Arc<Intake>>,

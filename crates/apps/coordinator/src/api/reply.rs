@@ -9,7 +9,7 @@ use wardround_protocol as protocol;
 
 use super::call::Call;
 use super::failure::Reply;
-use crate::study_queues::StudyQueues;
+use crate::resources::study_queues::StudyQueues;
 
 /// Bounds the cores that check answers to inquests, so that rounds go on meanwhile.
 #[derive(Clone)]

@@ -15,7 +15,7 @@ use wardround_protocol::{Charter, Risk, Steering};
 use super::call::Call;
 use super::failure::{Failure, Reply};
 use super::heartbeats::Heartbeats;
-use crate::files::{Files, ModelFile, Unusable};
+use crate::store::files::{Files, ModelFile, Unusable};
 
 const MOST_VERSIONS_TRIED: usize = 16;
 

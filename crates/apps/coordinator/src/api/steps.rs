@@ -15,7 +15,7 @@ use wardround_protocol::{RoundId, Stage};
 use super::call::Call;
 use super::failure::{Failure, Reply};
 use super::peer::{promise, read};
-use crate::chunk_transfer::Pieces;
+use crate::peers::chunk_transfer::Pieces;
 use crate::peers::{MAX_STEP_MESSAGE_BYTES, Made, Part, WantedSlices, framed, frames_of};
 use crate::unmask::{Maker, Setback};
 

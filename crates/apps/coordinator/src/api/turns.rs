@@ -16,7 +16,7 @@ use wardround_audit::AuditStore;
 use wardround_identity::{Caller, Membership, PublicKey, Role};
 use wardround_protocol::route;
 
-use crate::machine::Machine;
+use crate::log::machine::Machine;
 
 /// A body up to this size needs no turn, since hundreds of them fit in memory however they grow when they are decoded.
 const SHORT_BODY_BYTES: u64 = 4 << 10;

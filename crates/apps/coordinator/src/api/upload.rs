@@ -22,10 +22,10 @@ use crate::intake::staging::Staging;
 use crate::intake::store::key_of;
 use crate::intake::{Intake, copier, is_small, relay, stores_uploads};
 use crate::log::Log;
-use crate::machine::Machine;
+use crate::log::machine::Machine;
 use crate::peers::gossip::Gossip;
-use crate::presence::Presence;
-use crate::signals::StudySignals;
+use crate::peers::presence::Presence;
+use crate::resources::signals::StudySignals;
 use crate::upkeep::space::Gauge;
 
 const MAX_OFFER_BYTES: usize = 512;

@@ -28,15 +28,15 @@ use super::relay::{self, Delivery};
 use super::slot::Proven;
 use super::sum::SumError;
 use super::{Intake, commitments_of, transfer};
-use crate::awaited::awaits_more_than;
-use crate::copies::{next_replicas, uses_the_log};
-use crate::lifecycle::Lifecycle;
+use crate::intake::awaited::awaits_more_than;
 use crate::log::Log;
+use crate::log::lifecycle::Lifecycle;
 use crate::peers::gossip::Gossip;
+use crate::peers::presence::Presence;
 use crate::peers::spread::spread_patiently;
 use crate::peers::{CopyLabel, Peer, time_to_push};
-use crate::presence::Presence;
-use crate::signals::StudySignals;
+use crate::resources::signals::StudySignals;
+use crate::store::copies::{next_replicas, uses_the_log};
 
 /// A batch that is quicker than this is mostly waiting for the log, so a rest after it would spare no link.
 const SHORTEST_REST: Duration = Duration::from_millis(20);

@@ -17,7 +17,7 @@ use wardround_model::Stored;
 use wardround_protocol::{RoundId, Slice};
 use wardround_threads::{blocking, spawn_blocking};
 
-use crate::sum_tap::{SumPlace, SumTap};
+use crate::config::sum_tap::{SumPlace, SumTap};
 
 /// A blob that will be a batch is synced as it grows. Its last sync, and the log's on the same disk, then wait for little.
 const CHUNKS_BETWEEN_SYNCS: usize = 64;

@@ -21,13 +21,13 @@ use wardround_protocol::OFFER_HOLD;
 
 use super::slot::Slot;
 use super::{Intake, transfer};
-use crate::copies::next_replicas;
-use crate::lifecycle::Lifecycle;
 use crate::log::LogView;
+use crate::log::lifecycle::Lifecycle;
 use crate::peers::gossip::Gossip;
 use crate::peers::spread::spread_patiently;
 use crate::peers::{CopyLabel, Peer};
-use crate::study_queues::StudyQueues;
+use crate::resources::study_queues::StudyQueues;
+use crate::store::copies::next_replicas;
 
 /// The most chunks of an upload that are copied in one turn.
 const CHUNKS_PER_TURN: usize = 64;

@@ -9,8 +9,8 @@ use wardround_identity::Digest;
 use wardround_model::Layout;
 use wardround_protocol::{RoundId, UploadFormat};
 
-use crate::files::Files;
-use crate::machine::Machine;
+use crate::log::machine::Machine;
+use crate::store::files::Files;
 
 pub struct Formats {
     pub(super) machine: Arc<Machine>,

@@ -8,9 +8,9 @@ use wardround_protocol::UploadFormat;
 
 use super::blob::Blob;
 use super::{Intake, commitments_of, sum};
+use crate::config::sum_tap::SumPlace;
 use crate::peers::{PartialSum, WantedSum};
-use crate::pieces::place_of;
-use crate::sum_tap::SumPlace;
+use crate::resources::pieces::place_of;
 
 impl Intake {
     /// The sum of those of the wanted batches that are in the log, if any are.

@@ -1,9 +1,11 @@
 //! Uploads, from their first byte to the batch that the log accepts: group commit for vectors.
 
 pub mod accumulate;
+pub(crate) mod awaited;
 mod blob;
 pub mod copier;
 pub mod formats;
+pub(crate) mod gatherer;
 mod logged;
 pub mod relay;
 pub mod replication;
@@ -38,11 +40,11 @@ use self::staging::Rooms;
 use self::staging::Staging;
 use self::store::BatchStore;
 use self::sum::Adder;
-use crate::budget::Budget;
+use crate::config::sum_tap::SumTap;
 use crate::peers::{PartialSum, WantedSum};
-use crate::pieces::place_of;
-use crate::sum_tap::SumTap;
-use crate::throttle::Throttle;
+use crate::resources::budget::Budget;
+use crate::resources::pieces::place_of;
+use crate::resources::throttle::Throttle;
 
 /// The deterministic simulation's uploads are tiny, and should not all be small.
 const SIMULATED_SMALL_BYTES: usize = 8 << 10;

@@ -15,10 +15,10 @@ use wardround_protocol::{RoundId, Stage};
 use super::slot::Slot;
 use super::store::BatchStore;
 use super::{Intake, transfer, upkeep};
-use crate::lifecycle::Lifecycle;
 use crate::log::LogView;
+use crate::log::lifecycle::Lifecycle;
 use crate::peers::gossip::Gossip;
-use crate::signals::StudySignals;
+use crate::resources::signals::StudySignals;
 
 /// Sees to this node's share of the copies, with a task for each study.
 #[derive(Clone)]

@@ -15,7 +15,7 @@ use wardround_ledger::{NodeId, ProvenUpload, Verdict};
 use wardround_protocol::{Refusal, Upload};
 
 use super::blob::Blob;
-use crate::budget::{Account, Claim};
+use crate::resources::budget::{Account, Claim};
 
 /// An upload is idle until it gets this much further. So a trickle of bytes, or of offers, does not hold on to memory.
 const STRIDE_BYTES: usize = 128 << 10;

@@ -20,7 +20,7 @@ use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{Room, RoundId, Stage, Upload};
 
 use super::blob::{Blob, Checks, FileName};
-use crate::chunk_transfer::chunking;
+use crate::peers::chunk_transfer::chunking;
 
 /// The length of the part of an upload's key that names its round and its site.
 const OWNER_BYTES: usize = 16;

@@ -13,8 +13,8 @@ use wardround_protocol::UploadFormat;
 
 use super::blob::Blob;
 use super::commitments_of;
-use crate::pieces::place_of;
-use crate::sum_tap::{SumPlace, SumTap};
+use crate::config::sum_tap::{SumPlace, SumTap};
+use crate::resources::pieces::place_of;
 
 /// One thread adds about this many chunks of each blob at a time. A row may lie across two chunks, so the chunk at each end
 /// of such a piece is read twice.

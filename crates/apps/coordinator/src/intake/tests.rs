@@ -14,9 +14,9 @@ use super::relay::evidence::{adds_up, most_slice_bytes, uncommitted_rows};
 use super::slot::{Proven, Size, Slot};
 use super::store::key_of;
 use super::*;
-use crate::budget::Account;
-use crate::chunk_transfer::Reader;
-use crate::pieces::place_of;
+use crate::peers::chunk_transfer::Reader;
+use crate::resources::budget::Account;
+use crate::resources::pieces::place_of;
 
 const CHUNK: usize = 256 << 10;
 
@@ -213,7 +213,7 @@ fn rows_add_up_only_to_the_sum_of_the_very_words_that_have_the_signed_hashes() {
     let all = [0, 1, 2].map(|site| noise(format.word_bytes() as usize, site));
     let hashes = all.each_ref().map(|words| Digest::of(words));
     for rows in [0..1, uncommitted_rows(&format)] {
-        let place = crate::pieces::place_of(&format, 0, rows.clone());
+        let place = crate::resources::pieces::place_of(&format, 0, rows.clone());
         let slices = all.each_ref().map(|words| Slice::of(words, format.bytes_of(rows.clone())));
         let holds = |sum: &[u8], parts: &[(usize, usize)]| {
             adds_up(

@@ -15,7 +15,7 @@ use wardround_ledger::BootId;
 use wardround_net::blocking;
 
 use super::blob::Blob;
-use crate::chunk_transfer::{CHUNKS_IN_FLIGHT, Pieces, Reader};
+use crate::peers::chunk_transfer::{CHUNKS_IN_FLIGHT, Pieces, Reader};
 use crate::peers::{Copied, CopyLabel, Peer};
 
 const HASH_BYTES: usize = 32;

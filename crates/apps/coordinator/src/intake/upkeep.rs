@@ -11,7 +11,7 @@ use wardround_ledger::Command;
 
 use super::store::BatchStore;
 use crate::log::{Log, LogView};
-use crate::signals::StudySignals;
+use crate::resources::signals::StudySignals;
 
 pub async fn run(log: Arc<Log>, store: Arc<BatchStore>) {
     let tell = log.signals().for_each_study(|signals| tell_the_log(signals, log.clone(), store.clone()));

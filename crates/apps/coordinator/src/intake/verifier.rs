@@ -20,8 +20,8 @@ use wardround_protocol::Refusal;
 use super::Intake;
 use super::slot::{Ending, Slot};
 use crate::log::Log;
-use crate::signals::StudySignals;
-use crate::study_queues::StudyQueues;
+use crate::resources::signals::StudySignals;
+use crate::resources::study_queues::StudyQueues;
 
 /// The most proofs that are verified together. Each then costs about half as much as alone, and more would only delay the
 /// first one's receipt.

@@ -22,12 +22,12 @@ use wardround_protocol::{RoundId, Stage};
 use self::finish::Finisher;
 use self::watch::Watch;
 use crate::intake::store::BatchStore;
-use crate::lifecycle::Lifecycle;
 use crate::log::Log;
+use crate::log::lifecycle::Lifecycle;
 use crate::peers::gossip::Gossip;
-use crate::presence::Presence;
-use crate::shares::Shares;
-use crate::signals::StudySignals;
+use crate::peers::presence::Presence;
+use crate::resources::signals::StudySignals;
+use crate::store::shares::Shares;
 use crate::upkeep::reconfiguration::Reconfiguration;
 use crate::upkeep::space::Gauge;
 

@@ -21,11 +21,11 @@ use wardround_proofs::{SumError, Total};
 use wardround_protocol::{RoundId, UploadFormat};
 use wardround_secagg::Pass;
 
+use crate::config::sum_tap::SumPlace;
 use crate::intake::relay::evidence::uncommitted_rows;
 use crate::log::Log;
 use crate::peers::{Order, RangeOutcome, Slices};
-use crate::pieces::place_of;
-use crate::sum_tap::SumPlace;
+use crate::resources::pieces::place_of;
 use crate::unmask::{Base, Done, Gathered, Parts, SealedSum, Setback, Shares};
 
 /// Has a sealed round's sum opened, and judges it.

@@ -4,7 +4,11 @@
 //! gives access to Raft or to the audit log, so the few parts that steer Raft hold the `Replica` too, and those that read
 //! or sign audit lines hold the `Machine`.
 
+pub(crate) mod incoming_lines;
+pub(crate) mod lifecycle;
+pub(crate) mod machine;
 mod tasks;
+pub(crate) mod upgrade;
 mod view;
 
 use std::ops::Deref;

@@ -12,8 +12,8 @@ use wardround_protocol::{ClusterConfig, RoundId, Stage, Timing};
 use wardround_replica::{Replica, Status};
 
 use super::tasks::Tasks;
-use crate::machine::Machine;
-use crate::signals::Signals;
+use crate::log::machine::Machine;
+use crate::resources::signals::Signals;
 
 /// What this node knows from the log: its copy of the ledger, and who leads. Its holder can wait for either to change,
 /// and can change neither.

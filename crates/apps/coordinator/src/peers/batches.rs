@@ -12,7 +12,7 @@ use wardround_net::reqwest::{Body, Method};
 
 use super::transfer::{decode, read_exactly};
 use super::{Copied, CopyLabel, PartialSum, Peer, WantedBytes, WantedChunks, WantedSum, route, time_to_push};
-use crate::chunk_transfer::Pieces;
+use crate::peers::chunk_transfer::Pieces;
 
 impl Peer {
     /// Has the peer add these chunks to its copy. `NotFound` means that they are damaged, or that it had other bytes.

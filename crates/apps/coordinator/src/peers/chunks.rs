@@ -1,4 +1,4 @@
-//! The calls that move a file's chunks. See [`crate::chunk_transfer`].
+//! The calls that move a file's chunks. See [`crate::peers::chunk_transfer`].
 
 use std::collections::BTreeSet;
 use std::io;
@@ -12,7 +12,7 @@ use wardround_net::{StallTimer, with_watched_body};
 
 use super::transfer::decode;
 use super::{FileLabel, Peer, Peers, Wanted, route, time_to_push};
-use crate::chunk_transfer::{self, ChunkSet, Pieces, Received, Shipment, Source};
+use crate::peers::chunk_transfer::{self, ChunkSet, Pieces, Received, Shipment, Source};
 
 impl Peers {
     /// The opening of a model or an optimizer state, from whichever replica first has it, apart from those `asked` before.

@@ -20,9 +20,9 @@ use wardround_protocol::{NodeStatus, RoundId, Timing};
 use super::failures::Failures;
 use super::vitals::{Probe, Vitals};
 use super::{Peer, Peers, Report};
-use crate::presence::Presence;
-use crate::throttle::Throttle;
-use crate::training_reports::StudyReports;
+use crate::peers::presence::Presence;
+use crate::peers::training_reports::StudyReports;
+use crate::resources::throttle::Throttle;
 
 /// The latest report of each peer that answers.
 pub struct Gossip {

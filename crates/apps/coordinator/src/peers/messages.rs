@@ -10,10 +10,10 @@ use wardround_ledger::{BootId, Cursors, Handover, Ledger, NodeId};
 use wardround_protocol::{NodeStatus, RoundId};
 
 use super::vitals::Condition;
-use crate::open_rounds::RoundNotes;
-use crate::presence::{PolledFor, SitesAndWeights};
-use crate::revocations::OnlyInKits;
-use crate::training_reports::StudyReports;
+use crate::peers::open_rounds::RoundNotes;
+use crate::peers::presence::{PolledFor, SitesAndWeights};
+use crate::peers::training_reports::StudyReports;
+use crate::startup::revocations::OnlyInKits;
 
 /// The length of an echo. It is more than the largest packet, since a broken path may lose only full ones.
 pub const ECHO_BYTES: usize = 16 << 10;

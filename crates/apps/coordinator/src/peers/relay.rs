@@ -12,7 +12,7 @@ use wardround_protocol::{Slice, Upload};
 
 use super::transfer::decode;
 use super::{Peer, route, time_to_push};
-use crate::chunk_transfer::Pieces;
+use crate::peers::chunk_transfer::Pieces;
 
 /// Announces a [`SumHead`] of this length, which the sum's words follow.
 #[derive(Clone, Copy, Serialize, Deserialize)]

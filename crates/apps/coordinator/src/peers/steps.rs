@@ -22,7 +22,7 @@ use wardround_proofs::CheckedRange;
 use wardround_protocol::{RoundId, Timing, Version};
 
 use super::{Peer, route, time_to_push};
-use crate::chunk_transfer::{Pieces, Reader};
+use crate::peers::chunk_transfer::{Pieces, Reader};
 
 /// The limit on a request or a frame. The longest have some tens of bytes for each tensor and each row.
 pub const MAX_STEP_MESSAGE_BYTES: usize = 64 << 20;

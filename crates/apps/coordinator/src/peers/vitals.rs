@@ -1,7 +1,7 @@
 //! What nodes tell each other about how promptly they work, and how long their calls to each other take.
 //!
 //! Both the request for a report and the answer carry the sender's [`Condition`]. So a node hears its peers, and they
-//! hear it, as long as connections can be made in either direction. [`crate::sickness`] draws the conclusions.
+//! hear it, as long as connections can be made in either direction. [`crate::health::sickness`] draws the conclusions.
 
 use std::collections::BTreeMap;
 use std::io;

@@ -10,7 +10,7 @@ use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{RoundId, Version};
 
 use super::{RangeUnmasker, Setback};
-use crate::files::ModelFile;
+use crate::store::files::ModelFile;
 
 /// The version that the sites trained on and its optimizer's state, open on this node's disk.
 pub struct Base {

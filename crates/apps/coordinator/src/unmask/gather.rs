@@ -24,7 +24,7 @@ use super::SealedSum;
 use crate::intake::commitments_of;
 use crate::peers::spread::spread;
 use crate::peers::{PartialSum, Peer, WantedSum};
-use crate::pieces::place_of;
+use crate::resources::pieces::place_of;
 
 /// Some rows of a round's sum.
 pub struct Gathered {

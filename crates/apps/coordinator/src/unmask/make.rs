@@ -20,9 +20,9 @@ use super::Setback;
 use super::collect::collect;
 use super::parts::Parts;
 use super::scratch::Blob;
-use crate::chunk_transfer::chunking;
-use crate::files::{Fill, NewFile};
 use crate::peers::Order;
+use crate::peers::chunk_transfer::chunking;
+use crate::store::files::{Fill, NewFile};
 
 /// How many chunks one thread makes and writes at a time.
 const CHUNKS_PER_SPAN: usize = 8;

@@ -35,11 +35,11 @@ pub use self::make::Maker;
 pub use self::parts::Parts;
 pub use self::scratch::ScratchRoom;
 pub use self::share_out::Done;
-use crate::files::Files;
 use crate::intake::Intake;
 use crate::log::LogView;
 use crate::peers::gossip::Gossip;
-use crate::pieces::for_each_piece;
+use crate::resources::pieces::for_each_piece;
+use crate::store::files::Files;
 
 /// Unmasks ranges of sums, for the leader or at its request.
 #[derive(Clone)]

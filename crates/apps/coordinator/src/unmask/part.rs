@@ -26,9 +26,9 @@ use super::base::Base;
 use super::scratch::{Blob, Scratch};
 use super::twice::Twice;
 use super::{SealedSum, Setback};
+use crate::config::sum_tap::{SumPlace, SumTap};
 use crate::peers::{Measured, RangeOutcome};
-use crate::pieces::place_of;
-use crate::sum_tap::{SumPlace, SumTap};
+use crate::resources::pieces::place_of;
 
 /// About how many bytes of words are added up and unmasked at a time.
 const PIECE_BYTES: u64 = 4 << 20;

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use wardround_disk::{Disk, File};
 use wardround_model::Stored;
 
-use crate::budget::{Account, Budget, Claim};
+use crate::resources::budget::{Account, Budget, Claim};
 
 /// This much of each scratch space is in memory in any case, so that a large study does not send a small one to the disk.
 const ALWAYS_IN_MEMORY: usize = 1 << 20;

@@ -10,9 +10,9 @@ use wardround_net::blocking;
 use wardround_replica::Replica;
 
 use crate::intake::replication::BatchReplication;
-use crate::lifecycle::Lifecycle;
 use crate::log::LogView;
-use crate::machine::Machine;
+use crate::log::lifecycle::Lifecycle;
+use crate::log::machine::Machine;
 use crate::peers::gossip::Gossip;
 
 /// Below the 30 s that container platforms allow before they kill.

@@ -5,6 +5,7 @@
 pub mod addresses;
 pub mod archive;
 pub mod backup;
+pub(crate) mod data_folder;
 pub mod leave;
 mod moves;
 pub mod readiness;

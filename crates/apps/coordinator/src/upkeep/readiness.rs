@@ -5,10 +5,10 @@ use std::sync::Arc;
 use tracing::info;
 
 use crate::intake::replication::BatchReplication;
-use crate::lifecycle::Lifecycle;
 use crate::log::LogView;
+use crate::log::lifecycle::Lifecycle;
 use crate::peers::gossip::Gossip;
-use crate::shares::Shares;
+use crate::store::shares::Shares;
 
 pub async fn settle(
     log: Arc<LogView>,

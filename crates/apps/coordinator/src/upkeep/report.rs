@@ -10,11 +10,11 @@ use wardround_protocol::release::{RELEASE, formats};
 
 use super::space::Gauge;
 use crate::intake::Intake;
-use crate::lifecycle::Lifecycle;
 use crate::log::LogView;
+use crate::log::lifecycle::Lifecycle;
 use crate::peers::Report;
 use crate::peers::gossip::Gossip;
-use crate::presence::Presence;
+use crate::peers::presence::Presence;
 
 /// Gathers the figures from the parts that know them.
 pub struct Reporter {

@@ -9,12 +9,12 @@ use wardround_disk::Disk;
 use wardround_identity::Kit;
 use wardround_ledger::NodeId;
 
-use crate::chunk_transfer::chunking;
-use crate::cluster_id::ClusterId;
-pub use crate::format::MIGRATING;
 use crate::log;
-pub use crate::machine::authority;
-pub use crate::milestone::MIGRATION;
+pub use crate::log::machine::authority;
+use crate::peers::chunk_transfer::chunking;
+use crate::startup::cluster_id::ClusterId;
+pub use crate::startup::format::MIGRATING;
+pub use crate::startup::milestone::MIGRATION;
 
 /// Puts the ordinary files in which old releases kept models into the chunk store. It replaces one file at a time, so it
 /// needs room for one more, and if it is cut short it can be done again. `progress` is told how many of all are done.

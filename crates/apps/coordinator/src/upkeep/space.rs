@@ -14,9 +14,9 @@ use wardround_net::blocking;
 use wardround_protocol::{Room, RoomWait, RoundId, Stage, UploadSize};
 
 use super::reserve;
-use crate::chunk_transfer;
 use crate::intake::Intake;
 use crate::log::LogView;
+use crate::peers::chunk_transfer;
 use crate::peers::gossip::Gossip;
 
 /// The least free space that a node wants for its logs, which grow whatever the model's size.

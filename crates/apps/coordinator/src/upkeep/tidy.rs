@@ -7,7 +7,7 @@ use wardround_replica::Replica;
 
 use crate::intake::Intake;
 use crate::log::LogView;
-use crate::machine::Machine;
+use crate::log::machine::Machine;
 use crate::unmask::Parts;
 
 /// Erases a round's uploads when they can no longer count, and its shares when it ends. While a round is open, it sets

@@ -7,7 +7,7 @@ use wardround_identity::{Digest, Name, Role, Rotation, Signed};
 use wardround_merkle::Frontier;
 use wardround_protocol::AllianceEvent;
 
-use crate::audit::Audit;
+use crate::alliance::audit::Audit;
 use crate::{Applied, Authority, Ledger, NodeId, Outcome, Revocations, Studies, Study};
 
 /// The rounds under way and the open inquests are left out, since they hold shares and what came of shares.

@@ -4,8 +4,8 @@ use wardround_protocol::AllianceEvent;
 use wardround_protocol::release::Format;
 
 use super::{Applied, Ledger};
-use crate::audit::Tail;
-use crate::{Authority, Outcome, Study, import};
+use crate::alliance::audit::Tail;
+use crate::{Authority, Outcome, Study, format::import};
 
 impl Ledger {
     /// Returns the ledger, and the audit lines that begin with `migrated`. They are the same on any machine and at any

@@ -7,7 +7,7 @@
 use wardround_identity::{FIRST_EPOCH, Name, PublicKey, Rotation, Signed};
 use wardround_protocol::AllianceEvent;
 
-use crate::audit::Audit;
+use crate::alliance::audit::Audit;
 use crate::{Ledger, Rejection};
 
 impl Ledger {

@@ -7,7 +7,7 @@ use wardround_identity::{Membership, Name, PublicKey, Role, Signed, Time, codec}
 use wardround_merkle::Hash;
 use wardround_protocol::{Act, Authorship, Order, SiteMessage, Withdrawal};
 
-use crate::audit::Audit;
+use crate::alliance::audit::Audit;
 use crate::{Command, Ledger, Outcome, Rejection, Study};
 
 /// What keeps an operator's order from being used again.

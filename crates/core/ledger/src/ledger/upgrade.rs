@@ -4,7 +4,7 @@ use wardround_identity::Digest;
 use wardround_protocol::AllianceEvent;
 use wardround_protocol::release::Format;
 
-use crate::audit::Audit;
+use crate::alliance::audit::Audit;
 use crate::{Authority, Ledger, Outcome, Study};
 
 impl Ledger {
@@ -29,7 +29,7 @@ impl Ledger {
         Outcome::Done
     }
 
-    /// Gives each [`Since9`](crate::format_8::Since9) field its value.
+    /// Gives each [`Since9`](crate::format::format_8::Since9) field its value.
     fn begin_format_9(&mut self, authority: &Authority, audit: &mut Audit) {
         self.in_each_study(authority, audit, Study::begin_format_9);
         self.skip_lost_revisions();

@@ -14,9 +14,9 @@ use wardround_protocol::{
 use wardround_secagg::{Delivery, HolderIndex, ListIndex, Ring, RingIndex};
 
 use super::{Phase, Round, draws};
-use crate::audit::Audit;
-use crate::setup::{Holders, Setup};
-use crate::share_files::{LoggedShareFiles, SharePlace, StoredShareFiles};
+use crate::alliance::audit::Audit;
+use crate::command::share_files::{LoggedShareFiles, SharePlace, StoredShareFiles};
+use crate::round::setup::{Holders, Setup};
 use crate::{Authority, BootId, CohortShares, Outcome, Roster, ShareFile};
 
 /// All that is fixed before anyone uploads.

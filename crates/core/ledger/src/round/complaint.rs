@@ -5,7 +5,7 @@ use wardround_protocol::{Complaint, Conviction, Grievance, Offence, Refusal};
 use wardround_secagg::{Culprit, HolderIndex, RingIndex};
 
 use super::{Round, require};
-use crate::audit::Audit;
+use crate::alliance::audit::Audit;
 use crate::{Outcome, Roster, ShareCheck};
 
 impl Round {

@@ -11,8 +11,8 @@ use wardround_protocol::{Confirm, Endorsement, Event, Refusal, Released};
 use wardround_secagg::{HolderIndex, Pass, Secret};
 
 use super::{Phase, Releasing, Round, Sealed, require};
-use crate::audit::Audit;
-use crate::setup::{Checks, body_of};
+use crate::alliance::audit::Audit;
+use crate::round::setup::{Checks, body_of};
 use crate::{Outcome, Roster};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

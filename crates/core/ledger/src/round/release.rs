@@ -13,8 +13,8 @@ use wardround_protocol::{
 use wardround_secagg::{HolderIndex, Pass, Secret, SideKey, wrong_dealers};
 
 use super::{Phase, Round, Sealed};
-use crate::audit::Audit;
-use crate::setup::Checks;
+use crate::alliance::audit::Audit;
+use crate::round::setup::Checks;
 use crate::{CohortShares, Outcome, Roster};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -16,8 +16,8 @@ use wardround_secagg::{Side, SideKey};
 
 use self::shares::Shares;
 use super::{Intake, Phase, Round};
-use crate::audit::Audit;
-use crate::nodes::Nodes;
+use crate::alliance::audit::Audit;
+use crate::alliance::nodes::Nodes;
 use crate::{Authority, BootId, Outcome};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

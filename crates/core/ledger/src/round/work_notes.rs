@@ -4,7 +4,7 @@ use wardround_identity::{Membership, Name, Signed};
 use wardround_protocol::{OtherWork, Refusal, WorkNote};
 
 use super::Round;
-use crate::audit::Audit;
+use crate::alliance::audit::Audit;
 use crate::{Outcome, Roster};
 
 impl Round {

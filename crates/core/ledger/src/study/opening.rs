@@ -9,9 +9,9 @@ use wardround_protocol::{AbortReason, Event, Training, heaviest_three};
 use wardround_secagg::retry::{Rule, SiteSet};
 
 use super::Study;
-use crate::opened_sums::{Admitted, Forbidden, Outlook, ReviewedSum, numbers};
+use crate::alliance::shared::Shared;
+use crate::disclosure::opened_sums::{Admitted, Forbidden, Outlook, ReviewedSum, numbers};
 use crate::round::CohortTerms;
-use crate::shared::Shared;
 use crate::{Outcome, Roster, Round};
 
 impl Study {

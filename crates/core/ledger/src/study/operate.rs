@@ -6,8 +6,8 @@ use wardround_protocol::release::Format;
 use wardround_protocol::{AbortReason, Event, Restoration, RetryWaiver, Settings, Steering, Version};
 
 use super::Study;
-use crate::audit::Audit;
-use crate::shared::Shared;
+use crate::alliance::audit::Audit;
+use crate::alliance::shared::Shared;
 use crate::{BootId, Outcome, Rejection};
 
 impl Study {

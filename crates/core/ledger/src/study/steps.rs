@@ -8,10 +8,10 @@ use wardround_plan::RepeatCause;
 use wardround_protocol::{AbortReason, Event, Invitation, Refusal, SiteMessage, Stage};
 
 use super::Study;
-use crate::audit::Audit;
-use crate::scores::Evaluation;
-use crate::setup::Checks;
-use crate::shared::Shared;
+use crate::alliance::audit::Audit;
+use crate::alliance::shared::Shared;
+use crate::round::setup::Checks;
+use crate::study::scores::Evaluation;
 use crate::{Batch, BootId, Deadline, Decision, Finding, Inquiry, NewVersion, Outcome, Round, ShareCheck};
 
 impl Study {

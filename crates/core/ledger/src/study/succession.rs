@@ -5,13 +5,13 @@ use wardround_protocol::Event;
 use wardround_protocol::numbering::version_after_restore;
 
 use super::Study;
-use crate::audit::Audit;
-use crate::calibration::Calibration;
-use crate::course::Course;
-use crate::rounds::Rounds;
-use crate::scores::Scores;
-use crate::shared::Shared;
-use crate::{Suspicions, Versions, import};
+use crate::alliance::audit::Audit;
+use crate::alliance::shared::Shared;
+use crate::study::calibration::Calibration;
+use crate::study::course::Course;
+use crate::study::rounds::Rounds;
+use crate::study::scores::Scores;
+use crate::{Suspicions, Versions, format::import};
 
 impl Study {
     pub(crate) fn import(old: import::Study, audit: &mut Audit) -> Self {
@@ -36,7 +36,7 @@ impl Study {
         study
     }
 
-    /// Gives each of the study's [`Since9`](crate::format_8::Since9) fields its value, from what format 8 has kept.
+    /// Gives each of the study's [`Since9`](crate::format::format_8::Since9) fields its value, from what format 8 has kept.
     pub(crate) fn begin_format_9(&mut self, shared: &mut Shared) {
         self.course.begin_format_9();
         self.suspicions.restart_clock(&self.charter.body, shared.audit);

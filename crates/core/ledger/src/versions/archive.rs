@@ -7,8 +7,8 @@ use wardround_identity::{Digest, Name};
 use wardround_protocol::{Event, Version};
 
 use super::Versions;
-use crate::audit::Audit;
-use crate::{Rejection, import};
+use crate::alliance::audit::Audit;
+use crate::{Rejection, format::import};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Archived {

@@ -24,8 +24,8 @@ use wardround_protocol::{Event, Retention, Version};
 use super::Versions;
 use super::backups::Backups;
 use crate::Rejection;
-use crate::audit::Audit;
-use crate::format_8::{LastBackup, Since9};
+use crate::alliance::audit::Audit;
+use crate::format::format_8::{LastBackup, Since9};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Deletions {

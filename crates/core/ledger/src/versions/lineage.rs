@@ -7,7 +7,7 @@ use wardround_identity::Name;
 use wardround_protocol::numbering::step_of;
 use wardround_protocol::{Return, Spoiled};
 
-use crate::import;
+use crate::format::import;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Lineage {

@@ -17,8 +17,8 @@ use self::deletion::Deletions;
 pub(crate) use self::deletion::Needs;
 use self::lineage::Lineage;
 pub(crate) use self::watch::Watch;
-use crate::import;
-use crate::nodes::OnMajority;
+use crate::alliance::nodes::OnMajority;
+use crate::format::import;
 
 /// The saved versions, oldest first. Version 0 is the charter's first model. A restore from a backup leaves a gap in their
 /// numbers. None is ever removed from the list.

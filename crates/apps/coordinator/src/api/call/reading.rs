@@ -14,7 +14,7 @@ use wardround_protocol::{Charter, MAX_MODEL_BYTES, Refusal, RoundId, Settings};
 
 use super::Call;
 use crate::api::failure::{Failure, Reply};
-use crate::chunk_transfer::{self, Pieces};
+use crate::peers::chunk_transfer::{self, Pieces};
 
 /// The start of an encoded `NewStudy`, which ends with the length of its first model.
 type NewTerms = (Signed<Charter>, Settings, u64);

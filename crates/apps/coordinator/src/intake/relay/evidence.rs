@@ -5,7 +5,7 @@ use std::ops::Range;
 use wardround_identity::Digest;
 use wardround_protocol::{Slice, UploadFormat};
 
-use crate::pieces::place_of;
+use crate::resources::pieces::place_of;
 
 /// A slice has up to 1 KiB beyond each end of its range, and the paths to those ends.
 const SLICE_FRAME_BYTES: usize = 8 << 10;

@@ -14,16 +14,16 @@ use wardround_net::blocking;
 use wardround_protocol::{RoundId, UploadFormat};
 
 use super::{MAX_HEAD_BYTES, MOST_UPLOADS, evidence, is_allowed};
-use crate::chunk_transfer::Reader;
 use crate::intake::blob::Blob;
 use crate::intake::slot::Proven;
 use crate::intake::store::BatchStore;
 use crate::intake::verifier::MOST_TOGETHER;
 use crate::intake::{Intake, commitments_of};
 use crate::log::LogView;
+use crate::peers::chunk_transfer::Reader;
 use crate::peers::{SumHead, SummedUpload};
-use crate::pieces::place_of;
-use crate::study_queues::StudyQueues;
+use crate::resources::pieces::place_of;
+use crate::resources::study_queues::StudyQueues;
 
 /// An aggregator's sum, whose sites' proofs this replica has verified.
 pub struct Delivery {

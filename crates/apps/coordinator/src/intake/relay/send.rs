@@ -15,12 +15,12 @@ use wardround_net::blocking;
 use wardround_protocol::{RoundId, UploadFormat};
 
 use super::{MAX_HEAD_BYTES, MOST_UPLOADS, Parts, evidence, head_bytes_of};
-use crate::chunk_transfer::{CHUNKS_IN_FLIGHT, Pieces};
 use crate::intake::blob::Blob;
 use crate::intake::slot::Slot;
 use crate::intake::sum::SumError;
 use crate::intake::{Intake, commitments_of};
 use crate::log::Log;
+use crate::peers::chunk_transfer::{CHUNKS_IN_FLIGHT, Pieces};
 use crate::peers::gossip::Gossip;
 use crate::peers::{SumHead, SumLabel, SummedUpload};
 

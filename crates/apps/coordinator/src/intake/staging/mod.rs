@@ -18,7 +18,7 @@ use wardround_protocol::{Cursor, Refusal, RoundId, Stage, Timing, Upload};
 pub use self::rooms::Rooms;
 use super::slot::{Ending, Proven, Size, Slot};
 use super::store::BatchStore;
-use crate::budget::Account;
+use crate::resources::budget::Account;
 
 /// With this many uploads in a batch, its copy costs a sixteenth of what receiving them does.
 const ENOUGH_FOR_A_BATCH: usize = 16;

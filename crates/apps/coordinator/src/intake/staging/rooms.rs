@@ -2,7 +2,7 @@
 //!
 //! An upload that will be stored as it is goes straight to the disk, and so does one that is too long for memory. Any other
 //! is needed only until it is added to a sum, so writing it would be wasted. Fast ones therefore take turns in the node's
-//! memory [budget](crate::budget). Slow ones would keep it from the others, so they go to the disk too.
+//! memory [budget](crate::resources::budget). Slow ones would keep it from the others, so they go to the disk too.
 //!
 //! A site sends its words while it proves. One that finds no room offers again when it has its proof, and only such an offer
 //! displaces words that wait for theirs. Otherwise a crowd of slow provers would all be written, one after the other.
@@ -20,13 +20,13 @@ use wardround_net::blocking;
 use wardround_protocol::{OFFER_HOLD, RoundId, Timing, Upload};
 
 use super::Staging;
-use crate::budget::{Account, Budget, Claim};
-use crate::chunk_transfer::chunking;
 use crate::intake::is_small;
 use crate::intake::slot::{Size, Slot};
 use crate::intake::store::{BatchStore, key_of};
-use crate::study_queues::StudyQueues;
-use crate::throttle::Throttle;
+use crate::peers::chunk_transfer::chunking;
+use crate::resources::budget::{Account, Budget, Claim};
+use crate::resources::study_queues::StudyQueues;
+use crate::resources::throttle::Throttle;
 
 /// An upload is held in memory only if this many fit. With fewer, their sums would cost more writes than the uploads.
 const LEAST_UPLOADS_IN_MEMORY: usize = 5;

@@ -23,10 +23,10 @@ use wardround_protocol::{RoundId, Version};
 
 pub use self::runner::Runner;
 use self::runner::Trouble;
-use crate::files::Files;
-use crate::lifecycle::Lifecycle;
 use crate::log::Log;
+use crate::log::lifecycle::Lifecycle;
 use crate::peers::vitals::Lag;
+use crate::store::files::Files;
 
 pub struct Validator {
     log: Arc<Log>,

@@ -17,8 +17,8 @@ use wardround_net::blocking;
 use wardround_protocol::Timing;
 use wardround_trainer::Watchdog;
 
-use crate::files::Content;
 use crate::peers::vitals::Lag;
+use crate::store::files::Content;
 
 const TIME_LIMIT: Duration = Duration::from_secs(3600);
 /// A run is late once it has taken this many times as long as the study's longest on this node.

@@ -20,9 +20,9 @@ use wardround_protocol::Timing;
 
 use self::store::ArchiveStore;
 use crate::UpkeepConfig;
-use crate::chunk_transfer::Pieces;
-use crate::files::FromArchive;
-use crate::machine::Machine;
+use crate::log::machine::Machine;
+use crate::peers::chunk_transfer::Pieces;
+use crate::store::files::FromArchive;
 
 #[derive(Clone)]
 pub struct Archive(Arc<Shared>);

@@ -8,8 +8,8 @@ use wardround_protocol::{Conviction, DealtShare, Offence, Refusal, Released, Sea
 use wardround_secagg::{ByRingIndex, Dealer, HolderIndex, Pass, RingIndex, Secret, Share, Side};
 
 use super::Sealed;
+use crate::round::setup::Checks;
 use crate::round::{Dealt, require};
-use crate::setup::Checks;
 use crate::{CohortShares, ShareCheck};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -27,8 +27,8 @@ use wardround_identity::Digest;
 use wardround_net::blocking;
 use wardround_protocol::Timing;
 
-use crate::chunk_transfer::{Pieces, Reader};
-use crate::files;
+use crate::peers::chunk_transfer::{Pieces, Reader};
+use crate::store::files;
 
 /// How long a failing request is retried, or waits for its turn. That is short, because callers try again themselves,
 /// and an operator should soon hear of a wrong address.
