@@ -1,19 +1,23 @@
 #!/usr/bin/env python3
-"""Fails if modules of a crate, of the product or of a test rig, import each other in a cycle.
+"""Fails if modules of a crate or of a Python folder import each other in a cycle.
 
 Cargo forbids cycles between crates, and this forbids them between sibling modules. A module counts together
 with all that is inside it. A module may use its parent, as each phase of a round adds methods to the parent's
 `Round`. Only names that are imported or written as paths count, and calls of methods do not.
 """
 
+import ast
+import pathlib
 import re
 import sys
 from collections import defaultdict
 from collections.abc import Iterator
 
-from rust_source import code_only, product_crates, rig_crates
+from rust_source import ROOT, code_only, product_crates, rig_crates
 
 Path = tuple[str, ...]
+
+PYTHON_FOLDERS = ["bench", "bench/flare", "bench/promises", "scripts"]
 
 USE = re.compile(r"\buse ([^;]+);")
 PATH_IN_CODE = re.compile(r"(?<![\w:])[a-z_]\w*(?:::\w+)+")
@@ -75,14 +79,30 @@ def flatten(tree: str) -> Iterator[tuple[Path, str]]:
             path, name = (*path, word), alias
 
 
-def cycles(files: dict[str, str]) -> list[list[str]]:
-    """Each group of sibling modules that all reach each other, as the imports between them."""
+def rust_imports(files: dict[str, str]) -> dict:
+    """The names that each module of a crate takes from each of its siblings."""
     crate, edges = Crate(files), defaultdict(lambda: defaultdict(set))
     for module in crate.code:
         for target, name in crate.imports(module):
             apart = [depth for depth, (a, b) in enumerate(zip(module, target, strict=False), 1) if a != b]
             if apart:
                 edges[module[: apart[0]]][target[: apart[0]]].add(name)
+    return edges
+
+
+def python_imports(folder: pathlib.Path) -> dict:
+    """The same for the Python files of a folder, also where they import inside a function."""
+    edges: dict = defaultdict(lambda: defaultdict(set))
+    for file in folder.glob("*.py"):
+        for node in ast.walk(ast.parse(file.read_text())):
+            if isinstance(node, ast.Import | ast.ImportFrom):
+                for alias in node.names:
+                    edges[(file.stem,)][(getattr(node, "module", alias.name),)].add(alias.name)
+    return edges
+
+
+def cycles(edges: dict) -> list[list[str]]:
+    """Each group of sibling modules that all reach each other, as the imports between them."""
     reach = {module: reachable(module, edges) for module in edges}
     groups = {frozenset(b for b in reach[a] if a in reach.get(b, ())) for a in edges}
     return [
@@ -107,9 +127,11 @@ def reachable(start: Path, edges: dict) -> set[Path]:
 
 def main() -> int:
     crates = product_crates() | rig_crates()
-    found = [(name, cycle) for name, files in crates.items() for cycle in cycles(files)]
+    parts = {f"the crate {name}": rust_imports(files) for name, files in crates.items()}
+    parts |= {folder: python_imports(ROOT / folder) for folder in PYTHON_FOLDERS}
+    found = [(name, cycle) for name, edges in parts.items() for cycle in cycles(edges)]
     for name, imports in found:
-        print(f"error: modules of the crate {name} import each other in a cycle:", *imports, sep="\n  ")
+        print(f"error: modules of {name} import each other in a cycle:", *imports, sep="\n  ")
     if found:
         print("Move what they share into a module that depends on none of them.")
     return 1 if found else 0

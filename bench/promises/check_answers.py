@@ -1,13 +1,11 @@
 """The episodes' rules for current statuses, hospitals' reports, metrics, and changes of nodes."""
 
 import itertools
-from typing import TYPE_CHECKING
 
-if TYPE_CHECKING:
-    from check_episode import Check
+from check_episode import Check
 
 
-def check_current_statuses(check: "Check") -> None:
+def check_current_statuses(check: Check) -> None:
     """A current status shows no older version than any client had seen when it was asked for."""
     statuses = check.record.rows("statuses")
     sights = [(row["t1"], row["study"], row["version"]) for row in check.record.rows("reads") + statuses]
@@ -22,7 +20,7 @@ def check_current_statuses(check: "Check") -> None:
         check.require("status.current_is_current", row["version"] >= known, *case)
 
 
-def check_accounts(check: "Check") -> None:
+def check_accounts(check: Check) -> None:
     """`wardround report` and `wardround metrics` say what the log says."""
     saved = [line for line in check.lines if line["kind"] == "saved"]
     for row in check.record.rows("reports"):
@@ -36,7 +34,7 @@ def check_accounts(check: "Check") -> None:
         check.require("metrics.are_the_logged_ones", row["losses"] == owed, row["study"], row["losses"][:3])
 
 
-def check_changes(check: "Check") -> None:
+def check_changes(check: Check) -> None:
     """A confirmed change of the nodes or of their key has happened once, and clients have followed it."""
     rotations = [line["rotation"]["body"] for line in check.lines if line["kind"] == "key_rotated"]
     epochs = [1] + [it["membership"]["body"]["role"]["cluster"]["epoch"] for it in rotations]
@@ -52,7 +50,7 @@ def check_changes(check: "Check") -> None:
         check.require("nodes.change_as_ordered", logged[-1:] == [sorted(row["nodes"])], row, logged[-1:])
 
 
-def check_dropouts(check: "Check") -> None:
+def check_dropouts(check: Check) -> None:
     """A round that has lost too many sites for good is aborted, and its sum is never opened."""
     for row in check.record.rows("hopeless"):
         times = check.rounds[row["study"], row["round"]].times

@@ -1,18 +1,15 @@
 """The episodes' rules for pooled and shown figures, the best version, patience and the scoring round."""
 
 import math
-from typing import TYPE_CHECKING
 
 import numpy as np
+from check_episode import Check
 from history import site_numbers
 from record import Row
 from trials import Trial
 
-if TYPE_CHECKING:
-    from check_episode import Check
 
-
-def check_choices(check: "Check") -> None:
+def check_choices(check: Check) -> None:
     for line in (line for line in check.lines if line.get("metrics") and line["kind"] in ("saved", "scored")):
         shown = set(site_numbers(list(line["metrics"].get("by_site") or {})))
         owed = set(check.trials[line["study"]].shown_sites) & set(site_numbers(line["sites"]))
@@ -21,7 +18,7 @@ def check_choices(check: "Check") -> None:
         _follow(check, trial)
 
 
-def _figure(check: "Check", trial: Trial, line: Row) -> float | None:
+def _figure(check: Check, trial: Trial, line: Row) -> float | None:
     """Holds a line's losses against what the trainers reported. Returns the one that the rule goes by."""
     own = {"study": trial.name, "round": line["round"]}
     reported = {
@@ -43,7 +40,7 @@ def _figure(check: "Check", trial: Trial, line: Row) -> float | None:
     return figures.get(trial.best.get("site"))
 
 
-def _follow(check: "Check", trial: Trial) -> None:
+def _follow(check: Check, trial: Trial) -> None:
     """Applies the signed rule as `docs/choosing-a-model.md` gives it."""
     #: When each version became the best, with its figure.
     bests: list[tuple[float, int, float]] = []

@@ -1,26 +1,23 @@
 """The episodes' rules for secrets, hostile requests, upkeep, validation and the length of waits."""
 
 from collections import Counter, defaultdict
-from typing import TYPE_CHECKING
 
 import numpy as np
+from check_episode import Check
 from trials import PATIENT
 
 import wardround
-
-if TYPE_CHECKING:
-    from check_episode import Check
 
 #: The time that a busy machine may need to carry out a decision that is due.
 SLACK_S = 3
 
 
-def check_limits(check: "Check") -> None:
+def check_limits(check: Check) -> None:
     for rules in (_check_secrets, _check_holders, _check_requests, _check_validation, _check_waits):
         rules(check)
 
 
-def _check_secrets(check: "Check") -> None:
+def _check_secrets(check: Check) -> None:
     record = check.record
     for row in record.rows("searches"):
         check.require("secrets.stay_at_the_site", not row["found"], row)
@@ -62,7 +59,7 @@ def _check_secrets(check: "Check") -> None:
             check.require("tensors.frozen_and_local", is_same, name, line["version"])
 
 
-def _check_holders(check: "Check") -> None:
+def _check_holders(check: Check) -> None:
     """A record shows only what an honest coordinator logs: thresholds that overlap, and one confirmed set."""
     colluders, confirmed = {}, Counter[tuple[str, int]]()
     for line in check.lines:
@@ -77,7 +74,7 @@ def _check_holders(check: "Check") -> None:
             check.require("holders.one_set", confirmed[line["study"], line["round"]] == 1, line["seq"])
 
 
-def _check_requests(check: "Check") -> None:
+def _check_requests(check: Check) -> None:
     for row in check.record.rows("attacks"):
         check.require("requests.turned_down", row["status"] != 200, row)
         # A request in the wrong protocol is turned away before it meets the guard that it should test.
@@ -101,7 +98,7 @@ def _check_requests(check: "Check") -> None:
         check.require("nodes.step_aside", row["aside"] == row["struck"], row)
 
 
-def _check_validation(check: "Check") -> None:
+def _check_validation(check: Check) -> None:
     for row in check.record.rows("vetoes"):
         check.require(
             "validation.not_skipped", "saved" not in check.rounds[row["study"], row["round"]].times, row
@@ -112,7 +109,7 @@ def _check_validation(check: "Check") -> None:
                 check.require("validation.not_skipped", line["hash"] in row["hashes"], line["version"])
 
 
-def _check_waits(check: "Check") -> None:
+def _check_waits(check: Check) -> None:
     for row in check.record.rows("hangs"):
         current = check.rounds[row["study"], row["round"]]
         ended = current.times.get("sealed") or current.times.get("aborted", check.end["t"])

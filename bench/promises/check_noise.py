@@ -2,23 +2,20 @@
 
 import itertools
 import math
-from typing import TYPE_CHECKING
 
 import numpy as np
+from check_episode import Check, Round, Vector
 from check_models import epsilon_of
 from trials import LEAST_TRAINING_S, NOISED_UPLOADS, Trial
 from workload import EPSILON
 
 import wardround
 
-if TYPE_CHECKING:
-    from check_episode import Check, Round, Vector
-
 #: A statistic may be this many standard errors from its expectation.
 ERRORS = 6
 
 
-def check_noise(check: "Check") -> None:
+def check_noise(check: Check) -> None:
     for trial in check.trials.values():
         if trial.sign_sites:
             _check_blur(check, trial)
@@ -31,15 +28,15 @@ def check_noise(check: "Check") -> None:
         check.require("noise.waits_for_a_needed_holder", is_right, row, list(current.times))
 
 
-def _saved_rounds(check: "Check", trial: Trial) -> list["Round"]:
+def _saved_rounds(check: Check, trial: Trial) -> list[Round]:
     return [it for it in check.rounds.values() if it.trial is trial and "saved" in it.times]
 
 
-def _cosine(first: "Vector", second: "Vector") -> float:
+def _cosine(first: Vector, second: Vector) -> float:
     return float((first * second).sum() / math.sqrt((first * first).sum() * (second * second).sum()))
 
 
-def _blur_in(check: "Check", current: "Round", model: "Vector") -> "Vector":
+def _blur_in(check: Check, current: Round, model: Vector) -> Vector:
     """What a step has beside the true mean. Each blurring site may move a value by up to its own update."""
     trial, sites = current.trial, sorted(current.counted)
     base, weights = check.fingerprint(trial.name, current.base), trial.weights(sites, current.weight_cap)
@@ -60,7 +57,7 @@ def _blur_in(check: "Check", current: "Round", model: "Vector") -> "Vector":
     return blur * np.sign(parts[0])
 
 
-def _check_blur(check: "Check", trial: Trial) -> None:
+def _check_blur(check: Check, trial: Trial) -> None:
     name = trial.name
     blurs = {
         it.base: _blur_in(check, it, check.model(name, it.base + 1)) for it in _saved_rounds(check, trial)
@@ -74,7 +71,7 @@ def _check_blur(check: "Check", trial: Trial) -> None:
             check.require("blur.is_kept_for_a_version", likeness > 0.999, name, lost.number, likeness)
 
 
-def _check_privacy(check: "Check", trial: Trial) -> None:
+def _check_privacy(check: Check, trial: Trial) -> None:
     """Finds by least squares whose updates are in each sum. What is left over is its noise."""
     name, record, paid = trial.name, check.record, {}
     for site in range(trial.sites):

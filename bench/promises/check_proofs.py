@@ -1,24 +1,20 @@
 """The episodes' rules for proofs, the store of chunks, milestones and sites that are admitted in bulk."""
 
-from typing import TYPE_CHECKING
-
+from check_episode import Check
 from record import Row
 
-if TYPE_CHECKING:
-    from check_episode import Check
 
-
-def check_proofs(check: "Check") -> None:
+def check_proofs(check: Check) -> None:
     for rules in (_check_cheats, _check_reboots, _check_chunks, _check_old_starts, _check_rosters):
         rules(check)
 
 
-def _lines(check: "Check", kind: str, site: str) -> list[Row]:
+def _lines(check: Check, kind: str, site: str) -> list[Row]:
     named = (line for line in check.lines if line["kind"] == kind)
     return [line for line in named if site in (line.get("sites") or [line.get("site")])]
 
 
-def _check_cheats(check: "Check") -> None:
+def _check_cheats(check: Check) -> None:
     for row in check.cheats:
         site, current = f"s{row['site']}", check.rounds[row["study"], row["round"]]
         convictions = _lines(check, "convicted", site)
@@ -36,7 +32,7 @@ def _check_cheats(check: "Check") -> None:
         check.require("proofs.spoiler_is_named", not line.get("node_at_fault"), line["seq"])
 
 
-def _check_reboots(check: "Check") -> None:
+def _check_reboots(check: Check) -> None:
     for row in check.record.rows("reboots"):
         current, site = check.rounds[row["study"], row["round"]], f"s{row['site']}"
         own = {key: row[key] for key in ("study", "round", "site")}
@@ -47,7 +43,7 @@ def _check_reboots(check: "Check") -> None:
         check.require("proofs.reboot_resumes_or_withdraws", holds, row, trainings)
 
 
-def _check_chunks(check: "Check") -> None:
+def _check_chunks(check: Check) -> None:
     for row in check.record.rows("damages"):
         check.require("record.is_whole", row["flips"], "no file had the chunk", row)
     for row in check.record.rows("rescues"):
@@ -60,14 +56,14 @@ def _check_chunks(check: "Check") -> None:
         check.require("chunks.base_stored_once", row["bytes"] < own + 4 * trial.frozen_values, row)
 
 
-def _check_old_starts(check: "Check") -> None:
+def _check_old_starts(check: Check) -> None:
     for row in check.record.rows("old-starts"):
         reads = [it for it in check.record.rows("reads") if row["t0"] < it["t0"] < it["t1"] < row["t1"]]
         is_silent = reads and all(read["version"] is None for read in reads)
         check.require("milestones.hold_old_logs", is_silent and "kit" in row["said"], row)
 
 
-def _check_rosters(check: "Check") -> None:
+def _check_rosters(check: Check) -> None:
     for row in check.record.rows("rosters"):
         lines = [line for line in check.lines if line["at"] / 1000 > row.get("since", 0)]
         named = {line["site"] for line in lines if line["kind"] == "enrolled"}

@@ -2,23 +2,20 @@
 
 import math
 from collections import Counter
-from typing import TYPE_CHECKING
 
 import numpy as np
+from check_episode import Check
 from history import site_numbers
 from trials import SUMS
 from workload import fingerprint
 
 import wardround
 
-if TYPE_CHECKING:
-    from check_episode import Check
-
 #: What a restart may cost: an unfinished chunk, and half as much for handshakes and bytes under way.
 RESENT_BYTES = 384 << 10
 
 
-def check_saving(check: "Check") -> None:
+def check_saving(check: Check) -> None:
     for rules in (_check_strikes, _check_aggregators, _check_deletions, _check_sums):
         rules(check)
     for row in check.record.rows("own-copies"):
@@ -29,7 +26,7 @@ def check_saving(check: "Check") -> None:
         check.require("uploads.resume", row["sent"] < row["body"] + len(row["nodes"]) * RESENT_BYTES, row)
 
 
-def _check_strikes(check: "Check") -> None:
+def _check_strikes(check: Check) -> None:
     """No such strike takes more than a minority's disks, so none excuses a voided receipt or a lost round."""
     if not (strikes := check.record.rows("strikes")):
         return
@@ -41,7 +38,7 @@ def _check_strikes(check: "Check") -> None:
             check.require("kept.receipt_is_durable", is_kept, key, list(current.times), current.reason)
 
 
-def _check_aggregators(check: "Check") -> None:
+def _check_aggregators(check: Check) -> None:
     for row in check.record.rows("struck-aggregators"):
         check.require("record.is_whole", row["bytes"], "no aggregator had an upload", row)
         current = check.rounds[row["study"], row["round"]]
@@ -52,13 +49,7 @@ def _check_aggregators(check: "Check") -> None:
         check.require("aggregators.honest_one_stays", not bars, bars)
 
 
-def deleted_versions(check: "Check") -> set[tuple[str, int]]:
-    """The versions that the log gives up. A node must serve nothing for them."""
-    lines = [line for line in check.lines if line["kind"] == "deleted"]
-    return {(line["study"], version) for line in lines for version in range(line["from"], line["before"])}
-
-
-def _check_deletions(check: "Check") -> None:
+def _check_deletions(check: Check) -> None:
     signed, rules, newest = check.record.rows("keep-rules"), {}, {}
     for line in check.lines:
         if line["kind"] in ("saved", "restored"):
@@ -73,7 +64,7 @@ def _check_deletions(check: "Check") -> None:
                 check.require("deletion.follows_the_rule", is_allowed, line["seq"], version, rule)
 
 
-def _check_sums(check: "Check") -> None:
+def _check_sums(check: Check) -> None:
     for name, trial in ((name, trial) for name, trial in check.trials.items() if trial.has_sums):
         totals: dict[int, str | None] = {0: None}
         for line in check.versions[name][1:]:

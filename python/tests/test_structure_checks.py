@@ -3,7 +3,7 @@
 import pytest
 
 from check_dependencies import cargo_metadata, is_allowed, problems
-from check_imports import cycles
+from check_imports import cycles, python_imports, rust_imports
 
 
 @pytest.fixture
@@ -71,5 +71,12 @@ def test_a_cycle_is_found_however_its_import_is_written(back):
         "b/mod": "pub struct B;",
         "b/inner": "use super::B;\n// See crate::a::A.",
     }
-    assert cycles(crate) == []
-    assert cycles(crate | {"b/inner": back}) == [["a uses b (B)", "b uses a (A)"]]
+    assert cycles(rust_imports(crate)) == []
+    assert cycles(rust_imports(crate | {"b/inner": back})) == [["a uses b (B)", "b uses a (A)"]]
+
+
+def test_a_cycle_of_python_files_is_found_also_behind_a_condition(tmp_path):
+    (tmp_path / "a.py").write_text("import b")
+    assert cycles(python_imports(tmp_path)) == []
+    (tmp_path / "b.py").write_text("if TYPE_CHECKING:\n    from a import A")
+    assert cycles(python_imports(tmp_path)) == [["a uses b (b)", "b uses a (A)"]]
