@@ -9,6 +9,7 @@ mod panel;
 mod round_limits;
 mod shown_sites;
 pub(crate) mod sums;
+mod teams;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

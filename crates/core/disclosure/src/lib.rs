@@ -1,0 +1,23 @@
+//! Which sums a study may open.
+//!
+//! A site's update changes little from one version to the next. So two sums that differ by one site show that site's
+//! update to everyone who has both. One rule prevents that:
+//!
+//! > Every sum that a study opens is over whole teams of at least three sites, and the teams stay the same.
+//!
+//! - [`Teams`] is a study's list of teams, and checks that a counted set is made of whole ones.
+//! - [`Rule`] says what a team must be under a charter. It cuts sites into teams, and mends teams for a revision.
+//! - [`Turnout`] gives the price: the chance that too few teams are whole for the quorum.
+//!
+//! A study that accepts `changing_sites` or adds noise has *teams of one*: it has no `Rule`, and counts whoever delivers.
+
+mod cutting;
+mod mending;
+mod rule;
+mod teams;
+mod turnout;
+
+pub use mending::{BadMending, Mended};
+pub use rule::{Form, LEAST_TEAM, Rule, Unfit};
+pub use teams::{NotWhole, SiteWeights, Team, Teams};
+pub use turnout::{Turnout, USUAL_DROPOUT};

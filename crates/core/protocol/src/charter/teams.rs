@@ -1,0 +1,25 @@
+//! What a charter says about teams.
+
+use std::collections::BTreeSet;
+
+use wardround_disclosure::Rule;
+
+use super::Charter;
+use crate::Risk;
+
+impl Charter {
+    /// Whether sites are counted in fixed teams. Otherwise the study has *teams of one*, and counts whoever delivers.
+    pub fn has_teams(&self) -> bool {
+        self.privacy.is_none() && !self.accepts(Risk::ChangingSites)
+    }
+
+    /// What a team must be. It is `None` with teams of one.
+    pub fn team_rule(&self) -> Option<Rule> {
+        self.has_teams().then(|| Rule {
+            least_quorum: self.least_quorum,
+            has_named_sums: !self.sums.is_empty(),
+            allows_dominant_site: !self.trains() || self.accepts(Risk::DominantSite),
+            shown_sites: if self.shows_every_site() { BTreeSet::new() } else { self.shown_sites.clone() },
+        })
+    }
+}
