@@ -268,7 +268,8 @@ fn documents() -> Samples {
         // A charter signs the digest of this.
         .binary::<Layout>("Layout");
     signed::<Charter>(&mut samples);
-    samples.binary::<OldCharter>(OldCharter::DOMAIN);
+    samples.binary::<CharterV1>(CharterV1::DOMAIN);
+    samples.binary::<CharterV2>(CharterV2::DOMAIN);
     signed::<Checkpoint>(&mut samples);
     signed::<EnrolmentRequest>(&mut samples);
     signed::<Membership>(&mut samples);

@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Statement, Time};
 
 use crate::numbering::{LAST_STEP_AFTER_A_RESTORE, step_of};
-use crate::release::Format;
 
 /// The root's permission to delete all of a study's versions but some.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -35,14 +34,14 @@ impl Retention {
     ///
     /// A restore from a backup changes the numbers of the versions to come, so a named version is known by its step. Format 8
     /// compared the numbers.
-    pub fn keeps_for_good(&self, version: u64, format: Format) -> bool {
+    pub fn keeps_for_good(&self, version: u64) -> bool {
         let step = step_of(version);
         let has_named_step = || {
             let mut with_a_time = self.versions.range(LAST_STEP_AFTER_A_RESTORE..);
             self.versions.contains(&step) || with_a_time.any(|&named| step_of(named) == step)
         };
         self.versions.contains(&version)
-            || (!format.is_8() && has_named_step())
+            || has_named_step()
             || self.every.is_some_and(|every| step.is_multiple_of(every))
     }
 

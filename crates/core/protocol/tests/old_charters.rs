@@ -40,8 +40,9 @@ fn every_run_verifies_and_has_the_digest_that_hospitals_approved() {
 fn each_keeps_its_text_and_its_bytes_and_gains_the_least_cell() {
     for Stored { text, charter, .. } in stored() {
         assert_eq!(serde_json::to_string(&charter).unwrap(), text);
-        let bytes = codec::encode(charter.body.as_old().unwrap());
-        assert_eq!(codec::decode::<OldCharter>(&bytes).unwrap().terms(), charter.body);
+        let Some(OldCharter::V1(old)) = charter.body.as_old() else { panic!() };
+        let bytes = codec::encode(old);
+        assert_eq!(OldCharter::V1(codec::decode(&bytes).unwrap()).terms(), charter.body);
         assert_eq!((charter.body.disclosure.least_cell, charter.body.precision), (5, 0.001));
         assert_eq!(charter.body.accepts(Risk::SameModel), text.contains("same_model"));
         assert_eq!(charter.body.accepts(Risk::FewValues), text.contains("few_values"));

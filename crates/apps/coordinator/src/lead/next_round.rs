@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use wardround_identity::{Name, PublicKey};
-use wardround_ledger::{Command, Decision, Ledger, Scheduler, ShareCheck, verified_key};
+use wardround_ledger::{Command, Decision, Ledger, Scheduler, ShareCheck, is_signed_by};
 use wardround_protocol::{RoundId, SiteMessage};
 
 use super::{Leader, Next};
@@ -36,14 +36,13 @@ impl Leader {
         let keys_of = |site| self.keys_sent_ahead(&ledger, RoundId { study, number: *round }, site);
         let keys = Vec::from_iter(sites.iter().filter(|_| takes_keys).filter_map(keys_of));
         let verified: Vec<_> = (keys.into_par_iter().with_min_len(SIGNATURES_PER_THREAD))
-            .filter(|(_, message, key)| verified_key(message, *key).is_some())
+            .filter(|(_, message, key)| is_signed_by(message, *key))
             .collect();
-        let command = |(sender, message, key)| Command::Site {
+        let command = |(sender, message, _)| Command::Site {
             id: rand::random(),
             sender,
             message,
             shares: ShareCheck::Unchecked,
-            verified_key: Some(key),
         };
         [*invitation].into_iter().chain(verified.into_iter().map(command)).collect()
     }

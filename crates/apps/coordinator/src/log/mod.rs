@@ -8,7 +8,7 @@ pub(crate) mod incoming_lines;
 pub(crate) mod lifecycle;
 pub(crate) mod machine;
 mod tasks;
-pub(crate) mod upgrade;
+
 mod view;
 
 use std::ops::Deref;

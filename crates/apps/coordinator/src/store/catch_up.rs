@@ -24,7 +24,7 @@ use wardround_replica::Replica;
 use crate::log::Log;
 use crate::log::lifecycle::Lifecycle;
 use crate::log::machine::Machine;
-use crate::log::upgrade;
+
 use crate::peers::{FileList, Peers};
 use crate::store::files::Files;
 
@@ -247,24 +247,16 @@ impl CatchUp {
         loop {
             entries.mark_unchanged();
             let members = status.borrow_and_update().members.clone();
-            let (is_founded, format) = {
-                let ledger = self.log.ledger();
-                (!ledger.cluster_config().replicas.is_empty(), ledger.format())
-            };
-            if is_founded && format == Some(formats().newest) {
+            if !self.log.ledger().cluster_config().replicas.is_empty() {
                 return;
             }
             if members.voters().contains(&self.log.boot_id.node) {
-                let command = if is_founded {
-                    upgrade::command(&self.log, &self.machine).await
-                } else {
-                    let (replicas, aggregators) = (members.voters(), members.learners.clone());
-                    Some(Command::Found { format: formats().newest, replicas, aggregators })
-                };
-                if let Some(command) = command {
-                    // A proposal that fails has already waited for as long as an election takes.
-                    _ = self.log.propose(command).await;
-                }
+                let (replicas, aggregators) = (members.voters(), members.learners.clone());
+                // A proposal that fails has already waited for as long as an election takes.
+                _ = self
+                    .log
+                    .propose(Command::Found { format: formats().newest, replicas, aggregators })
+                    .await;
             } else {
                 tokio::select! {
                     _ = status.changed() => {}

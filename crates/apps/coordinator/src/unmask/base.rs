@@ -46,7 +46,7 @@ impl RangeUnmasker {
             Some(hash) => Some(self.files.reader(hash).await?),
             None => None,
         };
-        let header = if charter.read_from.is_some() { header.with_numbered_variances() } else { header };
+        let header = if charter.is_v1() { header.with_numbered_variances() } else { header };
         let header = if is_scoring { header.only(|_| false) } else { charter.tensors.stepped_header(header) };
         let step = ServerStep::new(optimizer, header, state.as_ref().map(ModelFile::len))?;
         Ok(Arc::new(Base { version, step, model, state }))

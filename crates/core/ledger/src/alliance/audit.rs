@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, PublicKey, Signed, SigningKey, Time};
 use wardround_merkle::{Frontier, Hash};
 use wardround_planted::{Bug, is_planted};
-use wardround_protocol::release::Format;
 use wardround_protocol::{AllianceEvent, Authorship, Checkpoint, Event, Line, Subject};
 
 /// What all nodes are given alike with an entry. The cluster key is that of [`Ledger::rotation`](crate::Ledger::rotation), or else the first.
@@ -29,8 +28,7 @@ pub(crate) struct Tail {
 /// Collects one entry's lines.
 pub(crate) struct Audit {
     pub at: Time,
-    /// Says by which rules the entry is applied.
-    pub format: Format,
+
     /// The study that is acting, which its lines name.
     study: Option<Name>,
     /// Shows who asked for what is recorded next. It goes on that one line.
@@ -42,9 +40,9 @@ pub(crate) struct Audit {
 }
 
 impl Audit {
-    pub fn new(tail: Tail, at: Time, format: Format, authority: &Authority) -> Self {
+    pub fn new(tail: Tail, at: Time, authority: &Authority) -> Self {
         let salt_key = *authority.cluster_key.derive_secret("wardround audit salt key v1");
-        Self { at, format, study: None, authorship: None, tail, salt_key, lines: Vec::new() }
+        Self { at, study: None, authorship: None, tail, salt_key, lines: Vec::new() }
     }
 
     /// Has the lines that `act` records name this study.

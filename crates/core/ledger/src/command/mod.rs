@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Digest, Membership, Name, PublicKey, Signed, Time};
+use wardround_identity::{Digest, Membership, Name, Signed, Time};
 use wardround_model::Metrics;
 use wardround_plan::{ClippedSites, Forecast, RepeatCause};
 use wardround_proofs::{Layout, Limits, OpenedMasks};
@@ -60,8 +60,6 @@ pub enum Command {
         sender: Name,
         message: SiteMessage,
         shares: ShareCheck,
-        /// See [`verified_key`](crate::verified_key). It counts only in format 8.
-        verified_key: Option<PublicKey>,
     },
     Batch(Batch),
     /// A node has refused an upload as a [`BadTrailer::FalseProof`](crate::BadTrailer::FalseProof). Every replica verifies
@@ -129,11 +127,7 @@ pub enum Command {
     },
     /// A replica has a `--validate` command. From here on, a leader without one saves no model.
     RequireValidation,
-    /// Takes a cluster from format 8 to format 9. A node joins only after it.
-    Upgrade {
-        /// The study and the version of each `target_reached` line in the audit log. Format 8 forgot them at a resume.
-        at_target: Vec<(Digest, u64)>,
-    },
+
     /// A node has found that no other study has the values of the model which this one is about to take up. By then, studies
     /// had taken up models so many times. See [`Studies::take_ups`](crate::Studies::take_ups).
     Compared {
@@ -217,8 +211,7 @@ pub enum Decision {
     LeaveOut(Vec<Name>),
     /// Takes no more batches. The round is sealed as soon as those that it has are stored on enough disks.
     Close,
-    /// What format 8 had in place of [`Self::OpenSum`]. It does nothing in a later format.
-    Open(Forecast),
+
     Save(NewVersion),
     /// Aborts because the plan did not suit the updates, and has the next round use this forecast.
     Repeat {

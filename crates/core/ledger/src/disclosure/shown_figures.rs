@@ -59,10 +59,6 @@ impl Extent {
 }
 
 impl ShownFigures {
-    pub fn is_empty(&self) -> bool {
-        self.pooled.is_empty() && self.own.is_empty()
-    }
-
     pub fn occasions(&self, version: u64) -> impl Iterator<Item = Occasion> {
         let again = self.evaluated_twice.contains(&version).then_some(true);
         [false].into_iter().chain(again).map(move |is_again| Occasion { version, is_again })

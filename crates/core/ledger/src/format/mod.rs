@@ -1,4 +1,3 @@
 //! What the ledger takes over from the data of earlier releases.
 
-pub(crate) mod format_8;
 pub mod import;

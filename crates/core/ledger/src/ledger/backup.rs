@@ -37,7 +37,7 @@ impl Backup {
 
     /// The versions of this study that the backup does without, because only other backups hold them. Its restore deletes them.
     pub fn given_up(&self, study: &Study) -> BTreeSet<u64> {
-        if self.ledger.rules().is_8() { BTreeSet::new() } else { study.versions_given_up() }
+        study.versions_given_up()
     }
 
     pub fn rotation(&self) -> Option<&Signed<Rotation>> {
@@ -104,12 +104,12 @@ impl Ledger {
 
     /// Suspends the rules for deleting if a forced start came between the last decision and one of this term. That start may
     /// have given up a later rule. The terms show it, as `history.rs` of the replica explains.
-    pub(super) fn allow_for_a_forced_start(&mut self, term: u64, audit: &Audit) {
+    pub(super) fn allow_for_a_forced_start(&mut self, term: u64) {
         const TERMS_PER_HISTORY: u64 = 1_000_000;
         let is_forced = term % TERMS_PER_HISTORY < TERMS_PER_HISTORY / 2;
         // A founding or a restore may begin with a forced start, which gives nothing up.
         let has_come_since = self.term > 0 && term / TERMS_PER_HISTORY > self.term / TERMS_PER_HISTORY;
-        if is_forced && has_come_since && !audit.format.is_8() {
+        if is_forced && has_come_since {
             self.studies.iter_mut().for_each(Study::suspend_keep_rule);
         }
     }
@@ -128,23 +128,16 @@ impl Ledger {
             study.note_restored_cluster_formed(audit.at);
         }
         self.restored_at = Some(audit.at);
-        if !audit.format.is_8() {
-            self.skip_lost_revisions();
-        }
+        self.skip_lost_revisions();
         audit.record(AllianceEvent::RestoredClusterFormed);
         self.set_origin(audit);
     }
 
     /// A study that was signed before the restore may have been started after the backup, and have opened sums and given out
     /// numbers. So it waits for the root's waiver, as the backup's own studies do.
-    pub(super) fn allow_for_a_lost_start(&self, new: &mut Study, audit: &mut Audit) {
+    pub(super) fn allow_for_a_lost_start(&self, new: &mut Study) {
         if let Some(restored_at) = self.restored_at.filter(|&at| new.charter.body.signed_at < at) {
-            if audit.format.is_8() {
-                let name = new.name().clone();
-                audit.about(Some(&name), |audit| new.skip_lost_numbers(restored_at, audit));
-            } else {
-                new.note_restored_cluster_formed(restored_at);
-            }
+            new.note_restored_cluster_formed(restored_at);
         }
     }
 }

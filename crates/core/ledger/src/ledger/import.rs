@@ -1,4 +1,4 @@
-//! A ledger of format 8 that goes on from one of release 0.2.0 or 0.3.0.
+//! A ledger that goes on from one of an earlier release.
 
 use wardround_protocol::AllianceEvent;
 use wardround_protocol::release::Format;
@@ -11,7 +11,7 @@ impl Ledger {
     /// Returns the ledger, and the audit lines that begin with `migrated`. They are the same on any machine and at any
     /// time, so they repeat the time of the old log's last line.
     pub fn import(old: import::Alliance, authority: &Authority) -> (Self, Vec<String>) {
-        let format = Format::OLDEST;
+        let format = Format::NEWEST;
         let mut ledger = Self {
             format: Some(format),
             roster: old.roster.into(),

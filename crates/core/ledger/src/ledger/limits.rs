@@ -56,11 +56,7 @@ impl Command {
         let written = match self {
             // A forecast grows with the model, and an inquiry with the cohort. Neither is in any line.
             Self::Decide {
-                decision:
-                    Decision::Open(_)
-                    | Decision::OpenSum { .. }
-                    | Decision::Repeat { .. }
-                    | Decision::Investigate(_),
+                decision: Decision::OpenSum { .. } | Decision::Repeat { .. } | Decision::Investigate(_),
                 ..
             } => Ok(()),
             // Each dealer's evidence has a line of its own.

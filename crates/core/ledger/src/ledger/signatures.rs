@@ -68,7 +68,6 @@ impl Ledger {
             Command::Site { .. }
             | Command::Join { .. }
             | Command::RequireValidation
-            | Command::Upgrade { .. }
             | Command::Compared { .. }
             | Command::Batch(_)
             | Command::FalseProof { .. }

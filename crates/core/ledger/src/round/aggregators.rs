@@ -7,7 +7,7 @@
 use wardround_identity::{Name, PublicKey, Signed};
 use wardround_protocol::{Authorship, SiteMessage};
 
-use crate::{Command, Entry, NodeId, ShareCheck, verified_key};
+use crate::{Command, Entry, NodeId, ShareCheck, is_signed_by};
 
 impl Entry {
     /// This entry as the leader logs it if the aggregator `node` proposes it, or `None` if it must not be logged.
@@ -16,11 +16,11 @@ impl Entry {
     /// The caller must still compare a deal with its file of shares, and a holder's message with the shares that were dealt.
     #[deny(clippy::wildcard_enum_match_arm)]
     pub fn heard_from_aggregator(
-        mut self,
+        self,
         node: NodeId,
         key_of: impl Fn(&Name) -> Option<PublicKey>,
     ) -> Option<Self> {
-        let is_allowed = match &mut self.command {
+        let is_allowed = match &self.command {
             Command::Join { boot_id, .. } => boot_id.node == node,
             Command::Site { sender, message: SiteMessage::Withdraw(withdrawal), .. } => {
                 let Some(Authorship::Withdrawal(signature)) = self.authorship else { return None };
@@ -28,9 +28,9 @@ impl Entry {
             }
             // Nothing else that an aggregator may propose has a signature, so one could only pad the log.
             _ if self.authorship.is_some() => false,
-            Command::Site { sender, message, shares, verified_key, .. } => {
+            Command::Site { sender, message, shares, .. } => {
                 let key = key_of(sender)?;
-                *verified_key = verified_key.filter(|&claimed| claimed == key);
+
                 may_pass_through_aggregator(message, shares, key)
             }
             Command::Checkpoint => true,
@@ -47,7 +47,6 @@ impl Entry {
             | Command::FinishMove { .. }
             | Command::Archive { .. }
             | Command::RequireValidation
-            | Command::Upgrade { .. }
             | Command::Compared { .. }
             | Command::Recall { .. } => false,
         };
@@ -62,10 +61,8 @@ pub fn may_pass_through_aggregator(message: &SiteMessage, shares: &ShareCheck, k
         SiteMessage::Keys(_)
         | SiteMessage::Confirm(_)
         | SiteMessage::Release(_)
-        | SiteMessage::LockedRelease(_) => verified_key(message, key).is_some(),
-        SiteMessage::Deal(_) => {
-            matches!(shares, ShareCheck::Stored { .. }) && verified_key(message, key).is_some()
-        }
+        | SiteMessage::LockedRelease(_) => is_signed_by(message, key),
+        SiteMessage::Deal(_) => matches!(shares, ShareCheck::Stored { .. }) && is_signed_by(message, key),
         SiteMessage::Complain(complaint) => complaint.verify(&key).is_ok(),
         SiteMessage::NoteWork(note) => note.verify(&key).is_ok(),
         // A withdrawal passes only with a signature beside it.

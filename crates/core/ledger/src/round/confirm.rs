@@ -11,8 +11,9 @@ use wardround_protocol::{Confirm, Endorsement, Event, Refusal, Released};
 use wardround_secagg::{HolderIndex, Pass, Secret};
 
 use super::{Phase, Releasing, Round, Sealed, require};
+use crate::ShareCheck;
 use crate::alliance::audit::Audit;
-use crate::round::setup::{Checks, body_of};
+use crate::round::setup::body_of;
 use crate::{Outcome, Roster};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,7 +28,7 @@ impl Round {
         &mut self,
         sender: &Signed<Membership>,
         Confirm { confirmation, report_seeds }: Confirm,
-        checks: Checks,
+        shares: ShareCheck,
         roster: &mut Roster,
         audit: &mut Audit,
     ) -> Result<Outcome, Refusal> {
@@ -38,16 +39,16 @@ impl Round {
                 return Ok(Outcome::NoOp);
             }
             // The seal needs no more signatures, but some of the shares that came with them may have been bad.
-            return self.take_release(sender, report_seeds, checks, roster, audit);
+            return self.take_release(sender, report_seeds, shares, roster, audit);
         };
         let holder_index = sealed.intake.dealt.holders.holder_index_of(&sender.body)?;
         require(confirmation.body == sealed.confirmation, Refusal::WrongContext)?;
-        body_of(&confirmation, &sender.body.key, checks.is_verified)?;
+        body_of(&confirmation, &sender.body.key)?;
         if signatures.contains_key(&holder_index) {
             return Ok(Outcome::Done);
         }
         if has_reports {
-            let charge = sealed.take_shares(sender, holder_index, Released::Plain(report_seeds), checks)?;
+            let charge = sealed.take_shares(sender, holder_index, Released::Plain(report_seeds), shares)?;
             charge.into_iter().for_each(|it| roster.convict(it, audit));
         }
         signatures.insert(holder_index, confirmation.signature);

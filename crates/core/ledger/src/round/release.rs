@@ -13,8 +13,8 @@ use wardround_protocol::{
 use wardround_secagg::{HolderIndex, Pass, Secret, SideKey, wrong_dealers};
 
 use super::{Phase, Round, Sealed};
+use crate::ShareCheck;
 use crate::alliance::audit::Audit;
-use crate::round::setup::Checks;
 use crate::{CohortShares, Outcome, Roster};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,7 +33,7 @@ impl Round {
         &mut self,
         sender: &Signed<Membership>,
         release: Signed<Release>,
-        checks: Checks,
+        shares: ShareCheck,
         roster: &mut Roster,
         audit: &mut Audit,
     ) -> Result<Outcome, Refusal> {
@@ -46,7 +46,7 @@ impl Round {
         {
             return Ok(Outcome::NoOp);
         }
-        let charge = sealed.take_shares(sender, holder_index, Released::Plain(release), checks)?;
+        let charge = sealed.take_shares(sender, holder_index, Released::Plain(release), shares)?;
         charge.into_iter().for_each(|it| roster.convict(it, audit));
         Ok(Outcome::Done)
     }
@@ -55,13 +55,13 @@ impl Round {
         &mut self,
         sender: &Signed<Membership>,
         release: Signed<LockedRelease>,
-        checks: Checks,
+        shares: ShareCheck,
     ) -> Result<Outcome, Refusal> {
         let Phase::Unmask(releasing) = &mut self.phase else { return Ok(Outcome::NoOp) };
         let holder_index = releasing.sealed.intake.dealt.holders.holder_index_of(&sender.body)?;
         let Some(key) = releasing.key_for(holder_index) else { return Ok(Outcome::NoOp) };
         let charge =
-            releasing.sealed.take_shares(sender, holder_index, Released::Locked(release, key), checks)?;
+            releasing.sealed.take_shares(sender, holder_index, Released::Locked(release, key), shares)?;
         releasing.charges.extend(charge);
         Ok(Outcome::Done)
     }

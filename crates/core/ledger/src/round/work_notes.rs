@@ -4,7 +4,7 @@ use wardround_identity::{Membership, Name, Signed};
 use wardround_protocol::{OtherWork, Refusal, WorkNote};
 
 use super::Round;
-use crate::alliance::audit::Audit;
+
 use crate::{Outcome, Roster};
 
 impl Round {
@@ -21,10 +21,9 @@ impl Round {
         &mut self,
         sender: &Signed<Membership>,
         note: Signed<WorkNote>,
-        audit: &Audit,
     ) -> Result<Outcome, Refusal> {
         note.verify(&sender.body.key).or(Err(Refusal::BadSignature))?;
-        if audit.format.is_8() || self.work_notes.contains_key(&sender.body.name) {
+        if self.work_notes.contains_key(&sender.body.name) {
             return Ok(Outcome::NoOp);
         }
         self.work_notes.insert(sender.body.name.clone(), note.body);

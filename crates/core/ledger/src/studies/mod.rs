@@ -11,7 +11,6 @@ use wardround_identity::{Digest, Membership, Name};
 use wardround_protocol::{Cursor, RoundId, Stage};
 
 use crate::Study;
-use crate::format::format_8::Since9;
 use crate::studies::comparisons::Comparisons;
 use crate::versions::Watch;
 
@@ -22,9 +21,9 @@ pub struct Studies {
     all: Vec<Study>,
     /// Each study's index in `all`, by the digest of its charter.
     indices: BTreeMap<Digest, usize>,
-    pub(crate) comparisons: Since9<Comparisons>,
+    pub(crate) comparisons: Comparisons,
     /// See [`Self::turn`].
-    turns: Since9<BTreeMap<Digest, u64>>,
+    turns: BTreeMap<Digest, u64>,
 }
 
 /// Each study's cursor at one moment, by the digest of its charter.

@@ -1,8 +1,7 @@
 //! What a study has learned about the sizes of its updates.
 
 use serde::{Deserialize, Serialize};
-use wardround_plan::{Clipping, Forecast, RepeatCause};
-use wardround_protocol::release::Format;
+use wardround_plan::{Forecast, RepeatCause};
 use wardround_protocol::{EncodingStatus, RECENT_VERSIONS, RepeatedRound};
 
 use crate::{NewVersion, format::import};
@@ -40,14 +39,9 @@ impl Calibration {
     }
 
     /// Forgets all that was learned, even if a scoring round has set it aside.
-    pub fn go_back_to(&mut self, forecast: Forecast, format: Format) {
+    pub fn go_back_to(&mut self, forecast: Forecast) {
         self.forecast = forecast;
-        self.training_forecast.take_if(|_| !format.is_8());
-    }
-
-    /// How the next round that trains would clip.
-    pub fn clipping(&self) -> Clipping {
-        self.training_forecast.as_ref().unwrap_or(&self.forecast).plan.clipping
+        self.training_forecast = None;
     }
 
     /// Keeps only the clipping. The rest takes up to 58 bytes for each tensor, and a round can learn it again.

@@ -10,7 +10,6 @@ use wardround_protocol::numbering::{LAST_STEP_AFTER_A_RESTORE, step_of};
 use wardround_protocol::{Event, Settings, Target, Version};
 
 use crate::alliance::audit::Audit;
-use crate::format::format_8::Since9;
 use crate::format::import;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,9 +21,9 @@ pub(crate) struct Course {
     target_reached_by: Option<u64>,
     is_finished: bool,
     /// Every version that has reached a target. The operator has had to resume the study after each.
-    at_target: Since9<BTreeSet<u64>>,
+    at_target: BTreeSet<u64>,
     /// How many versions do not count against `rounds`, since going back has undone them.
-    undone: Since9<u64>,
+    undone: u64,
 }
 
 impl Course {
@@ -35,8 +34,8 @@ impl Course {
             pause_at_version: None,
             target_reached_by: None,
             is_finished: false,
-            at_target: Since9::default(),
-            undone: Since9::default(),
+            at_target: Default::default(),
+            undone: Default::default(),
         }
     }
 
@@ -47,15 +46,6 @@ impl Course {
             is_finished: old.finished,
             ..Self::new(old.settings.clone())
         }
-    }
-
-    pub fn begin_format_9(&mut self) {
-        self.at_target.extend(self.target_reached_by);
-    }
-
-    /// This version reached a target under format 8.
-    pub fn remember_target(&mut self, version: u64) {
-        self.at_target.insert(version);
     }
 
     pub fn settings(&self) -> &Settings {
@@ -69,7 +59,7 @@ impl Course {
 
     /// The number of the last version, if a study that has got to `newest` is to make so many `rounds`.
     pub fn last_version(&self, newest: Version, rounds: u64, max_rounds: u64) -> u64 {
-        let versions = rounds + max_rounds.saturating_sub(rounds).min(*self.undone);
+        let versions = rounds + max_rounds.saturating_sub(rounds).min(self.undone);
         match newest.number - newest.step() {
             0 => versions,
             first => first + versions.min(LAST_STEP_AFTER_A_RESTORE),
@@ -77,7 +67,7 @@ impl Course {
     }
 
     pub fn set_undone(&mut self, versions: u64) {
-        *self.undone = versions;
+        self.undone = versions;
     }
 
     pub fn time_box(&self) -> Duration {
@@ -95,11 +85,6 @@ impl Course {
     /// The versions that have reached a target, even if the study has gone on since.
     pub fn versions_at_target(&self) -> impl Iterator<Item = u64> {
         self.at_target.iter().copied().chain(self.target_reached_by)
-    }
-
-    /// Whether new settings wait for the round under way to end.
-    pub fn has_amendment(&self) -> bool {
-        self.amendment.is_some()
     }
 
     /// Whether the operator has asked for a pause at this version, or before it.
@@ -153,9 +138,7 @@ impl Course {
         // An amendment that has waited for this round takes effect now, so its target is the one to meet.
         if is_reached(&self.next_settings().target, metrics) {
             self.target_reached_by = Some(version);
-            if !audit.format.is_8() {
-                self.at_target.insert(version);
-            }
+            self.at_target.insert(version);
             audit.record(Event::TargetReached { version });
         }
     }

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use wardround_identity::Name;
 use wardround_plan::{ClippedSites, Clipping, Forecast};
-use wardround_protocol::release::Format;
 use wardround_protocol::{AbortReason, Event, Training, heaviest_three};
 use wardround_secagg::retry::{Rule, SiteSet};
 
@@ -52,10 +51,7 @@ impl Study {
     }
 
     /// The rule that a set must keep to be sealed. Nobody knows by then how many of its sites are idle.
-    pub(super) fn rule_for_seals<'a>(&self, format: Format, roster: &'a Roster) -> Rule<&'a Name> {
-        if format.is_8() {
-            return self.opened_sums.rule_of_format_8(&self.charter.body, roster);
-        }
+    pub(super) fn rule_for_seals<'a>(&self, roster: &'a Roster) -> Rule<&'a Name> {
         self.rule_with(Outlook { training: self.training(), ..Outlook::default() }, roster)
             .with_partial_knowledge()
     }
@@ -70,9 +66,7 @@ impl Study {
             }
         }
         let (charter, mut plan) = (&self.charter.body, self.forecast().plan.clone());
-        if shared.audit.format.is_8() {
-            plan.clipping.is_fixed &= !self.opened_sums.is_waived_for_all(charter, shared.roster);
-        } else if !self.is_scoring() {
+        if !self.is_scoring() {
             plan.clipping = self.opened_sums.next_clipping(plan.clipping, charter, shared.roster);
         }
         let terms = CohortTerms {
@@ -103,7 +97,7 @@ impl Study {
         } else if let Some(lopsided) = self.charter.body.lopsided_among(self.weight_cap(), weights) {
             let movers = trainers(&lopsided);
             let (charter, values) = (&self.charter.body, Vec::from_iter(lopsided.values().copied()));
-            let cap = if movers < all && !shared.audit.format.is_8() {
+            let cap = if movers < all {
                 charter.cap_beside_idle_sites(self.weight_cap(), &values, self.opened_sums.permit())
             } else {
                 charter.needed_cap(self.weight_cap(), values)
@@ -131,7 +125,7 @@ impl Study {
             && self.opened_sums.check_cap(weight_cap, self.newest().number, charter, shared.roster).is_ok()
         {
             self.opened_sums.lower_cap(weight_cap, sites);
-            let round = self.round().filter(|_| !shared.audit.format.is_8());
+            let round = self.round();
             let dealings = round.into_iter().flat_map(|round| round.dealings_of(&heaviest_three(&weights)));
             let dealings = dealings.map(Into::into).collect();
             shared.audit.record(Event::CapLowered {
@@ -179,26 +173,9 @@ impl Study {
         }
     }
 
-    /// Format 8 had no gate at this step.
-    pub(super) fn open_in_format_8(&mut self, held: Forecast, shared: &mut Shared) -> Outcome {
-        let Some(round) = self.rounds.open_mut() else { return Outcome::NoOp };
-        let Some(sites) = round.reviewable_sites() else { return Outcome::NoOp };
-        round.open();
-        let weights = round.weights(&sites, shared.roster);
-        let clipping = (!self.is_scoring()).then_some(held.plan.clipping);
-        self.opened_sums.note_opened(&sites, weights, clipping, shared.roster);
-        self.calibration.go_on_with(held);
-        shared.audit.record(Event::Opened {
-            round: self.rounds.last(),
-            idle_sites: Vec::new(),
-            clipped_evenly: false,
-        });
-        Outcome::Done
-    }
-
     /// Lets the cap rise again, if a cohort with these declared weights no longer needs it.
     fn raise_cap_for(&mut self, weights: &BTreeMap<Name, u32>, shared: &mut Shared) {
-        if shared.audit.format.is_8() || self.is_scoring() {
+        if self.is_scoring() {
             return;
         }
         let (round, declared) = (self.rounds.last(), Vec::from_iter(weights.values().copied()));

@@ -2,7 +2,6 @@
 
 use wardround_identity::{Digest, Name, Signed};
 use wardround_protocol::numbering::LAST_STEP_AFTER_A_RESTORE;
-use wardround_protocol::release::Format;
 use wardround_protocol::{AbortReason, Event, Restoration, RetryWaiver, Settings, Steering, Version};
 
 use super::Study;
@@ -86,7 +85,7 @@ impl Study {
         until: u64,
         shared: &Shared,
     ) -> Outcome {
-        let reached = if shared.audit.format.is_8() { self.rounds.last() } else { self.newest().number };
+        let reached = self.newest().number;
         if shared.nodes.on_majority(storing_nodes).is_none() || reached >= until {
             return Outcome::NotKept;
         }
@@ -99,7 +98,7 @@ impl Study {
         let has_accepted = !self.paused() && self.versions.accept_spoiled();
         let was_at_target = self.course.go_past_target();
         // Nor does going past the target end a pause that was ordered for a later version.
-        let keeps_pause = was_at_target && !self.course.pauses_at(self.newest()) && !audit.format.is_8();
+        let keeps_pause = was_at_target && !self.course.pauses_at(self.newest());
         if has_accepted || keeps_pause || self.course.end_pause() || was_at_target {
             audit.record(Event::Resumed { by: by.clone() });
         }
@@ -126,7 +125,7 @@ impl Study {
             return Err(Rejection::Finished);
         }
         settings.check_amendment(self.settings(), &self.charter.body).map_err(Rejection::InvalidStudy)?;
-        if self.is_finished() || (self.has_patience_run_out() && !audit.format.is_8()) {
+        if self.is_finished() || (self.has_patience_run_out()) {
             self.scores.renew_patience();
         }
         self.course.amend(settings, by, audit);
@@ -153,7 +152,7 @@ impl Study {
         }
         let ends_a_restore = waiver.after_backup.and(self.opened_sums.restored_at()).is_some();
         // A deleted study can never go on, so there is nothing to waive, and no model to give a new number.
-        if self.versions.is_erased() && !audit.format.is_8() {
+        if self.versions.is_erased() {
             return Ok(());
         }
         if ends_a_restore && self.newest().step() >= LAST_STEP_AFTER_A_RESTORE {
@@ -165,7 +164,7 @@ impl Study {
         if let Some(site) = waiver.sites.iter().find(|site| roster.get(site).is_none()) {
             return Err(Rejection::UnknownSite(site.clone()));
         }
-        let restored_at = self.opened_sums.waive(waiver, &self.charter.body, roster, audit.format);
+        let restored_at = self.opened_sums.waive(waiver, &self.charter.body, roster);
         // The other sites get a fresh chance, before `status` asks the root to give up their protection too.
         self.rounds.forgive_all_but(&waiver.sites);
         audit.record(Event::RetryAllowed { waiver: signed, by: by.clone() });
@@ -207,7 +206,7 @@ impl Study {
         }
         self.abort(self.rounds.last(), AbortReason::Operator, shared);
         // Going back renews the patience, so it also starts a study again that has ended for lack of that.
-        if self.has_patience_run_out() && !self.versions.is_erased() && !shared.audit.format.is_8() {
+        if self.has_patience_run_out() && !self.versions.is_erased() {
             self.course.reopen();
         }
         if self.is_finished() {
@@ -215,24 +214,23 @@ impl Study {
         }
         let (hash, signature) = (earlier.hash, signed.signature);
         shared.audit.record(Event::Restored { version, from_version, hash, signature, by: by.clone() });
-        self.go_on_from(earlier, shared.audit.format);
+        self.go_on_from(earlier);
         self.between_rounds(shared.audit);
         Ok(())
     }
 
     /// The optimizer starts from rest, and the units are learned anew.
-    fn go_on_from(&mut self, earlier: Version, format: Format) {
+    fn go_on_from(&mut self, earlier: Version) {
         let index = self.versions.index_of(earlier.number).expect("the caller has looked the version up");
-        self.calibration.go_back_to(self.opened_sums.note_restored(index, format), format);
+        self.calibration.go_back_to(self.opened_sums.note_restored(index));
         self.scores.go_back_to(
             earlier.number,
             self.newest().number + 1,
             |version| self.versions.is_deleted(version),
             &self.charter.body,
-            format,
         );
         self.versions.go_back_to(earlier);
-        self.make_up_for_undone_versions(format);
+        self.make_up_for_undone_versions();
         self.rounds.forget_attempts();
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use wardround_identity::{Digest, Name, PublicKey};
+use wardround_identity::{Digest, Name};
 use wardround_model::Metrics;
 use wardround_plan::RepeatCause;
 use wardround_protocol::{AbortReason, Event, Invitation, Refusal, SiteMessage, Stage};
@@ -10,7 +10,7 @@ use wardround_protocol::{AbortReason, Event, Invitation, Refusal, SiteMessage, S
 use super::Study;
 use crate::alliance::audit::Audit;
 use crate::alliance::shared::Shared;
-use crate::round::setup::Checks;
+
 use crate::study::scores::Evaluation;
 use crate::{Batch, BootId, Deadline, Decision, Finding, Inquiry, NewVersion, Outcome, Round, ShareCheck};
 
@@ -20,7 +20,7 @@ impl Study {
         &mut self,
         sender: &Name,
         message: SiteMessage,
-        (shares, verified_key): (ShareCheck, Option<PublicKey>),
+        shares: ShareCheck,
         shared: &mut Shared,
     ) -> Result<Outcome, Refusal> {
         let site = shared.roster.authorize(sender, shared.audit.at)?.membership.clone();
@@ -28,10 +28,9 @@ impl Study {
         {
             return Ok(Outcome::NotKept);
         }
-        let is_verified = shared.audit.format.is_8() && verified_key == Some(site.body.key);
-        let checks = Checks { shares, is_verified };
+
         match self.rounds.open_mut().filter(|round| round.number() == message.round()) {
-            Some(round) => round.hear(&site, message, checks, shared.roster, shared.audit),
+            Some(round) => round.hear(&site, message, shares, shared.roster, shared.audit),
             None => Ok(Outcome::NoOp),
         }
     }
@@ -58,15 +57,13 @@ impl Study {
             self.decide_in_round(self.rounds.last(), step, shared);
         }
         if self.round().is_some_and(|round| round.is_ready_to_seal(shared.nodes)) {
-            let rule = self.rule_for_seals(shared.audit.format, shared.roster);
+            let rule = self.rule_for_seals(shared.roster);
             self.rounds
                 .open_mut()
                 .into_iter()
                 .for_each(|round| round.seal(&rule, shared.authority, shared.audit));
         }
-        if !shared.audit.format.is_8() {
-            self.versions.delete_due(&self.needs(), shared.audit);
-        }
+        self.versions.delete_due(&self.needs(), shared.audit);
         self.rounds.note_entry(self.wants_round(), shared.audit.at);
     }
 
@@ -83,7 +80,6 @@ impl Study {
                 | Decision::Void(..)
                 | Decision::LeaveOut(..)
                 | Decision::Close
-                | Decision::Open(..)
                 | Decision::OpenSum { .. }
                 | Decision::Save(..)
                 | Decision::Score(..)
@@ -144,7 +140,7 @@ impl Study {
     }
 
     fn decide_in_round(&mut self, number: u64, decision: Decision, shared: &mut Shared) -> Outcome {
-        let rule = self.rule_for_seals(shared.audit.format, shared.roster);
+        let rule = self.rule_for_seals(shared.roster);
         let Some(round) = self.rounds.open_mut() else { return Outcome::NoOp };
         match decision {
             Decision::Invite(_) => Outcome::NoOp,
@@ -161,8 +157,7 @@ impl Study {
             Decision::LeaveOut(_) if !rule.applies() => Outcome::NoOp,
             Decision::LeaveOut(sites) => self.rounds.leave_out(sites, shared.audit),
             Decision::Close => round.close(&rule),
-            Decision::Open(held) if shared.audit.format.is_8() => self.open_in_format_8(held, shared),
-            Decision::Open(_) => Outcome::NoOp,
+
             Decision::OpenSum { forecast, idle_sites, clipped } => {
                 self.open(forecast, idle_sites, clipped, shared)
             }
@@ -285,15 +280,13 @@ impl Study {
             clip_norm: new.clip_norm,
             zeroed_variances: (new.zeroed_variances > 0).then_some(new.zeroed_variances),
             metrics: new.metrics.clone(),
-            epsilon_spent: self.privacy_spent_in(audit.format).map(|spent| spent.epsilon_spent),
+            epsilon_spent: self.privacy_spent().map(|spent| spent.epsilon_spent),
         });
         self.versions.add(new.version, new.optimizer_state, new.compact_step, kept);
         self.calibration.note_saved(&new);
-        self.calibration.go_on_with(self.opened_sums.note_saved(new.forecast, audit.format));
+        self.calibration.go_on_with(self.opened_sums.note_saved(new.forecast));
         self.note_figures(Evaluation { version: parent.number, metrics: new.metrics, sites: &sites }, audit);
-        if !audit.format.is_8() {
-            self.versions.end_recall();
-        }
+        self.versions.end_recall();
         self.versions.delete_old(&self.needs(), audit);
         self.between_rounds(audit);
         self.after_round(shared)
@@ -304,7 +297,7 @@ impl Study {
         if let Some(metrics) = &evaluation.metrics {
             self.course.compare_with_target(evaluation.version, metrics, audit);
         }
-        self.scores.note_training_round(evaluation, &self.charter.body, audit.format);
+        self.scores.note_training_round(evaluation, &self.charter.body);
         if self.has_patience_run_out() {
             audit.record(Event::PatienceRanOut { version: self.newest().number });
         }
@@ -317,8 +310,8 @@ impl Study {
         let (round, version) = (self.rounds.last(), self.newest().number);
         shared.audit.record(Event::Scored { round, version, sites: sites.clone(), metrics: metrics.clone() });
         let evaluation = Evaluation { version, metrics, sites: &sites };
-        self.opened_sums.note_scored(shared.audit.format);
-        self.scores.note_scoring_round(evaluation, &self.charter.body, shared.audit.format);
+        self.opened_sums.note_scored();
+        self.scores.note_scoring_round(evaluation, &self.charter.body);
         self.between_rounds(shared.audit);
         self.after_round(shared)
     }

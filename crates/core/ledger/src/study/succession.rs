@@ -6,7 +6,7 @@ use wardround_protocol::numbering::version_after_restore;
 
 use super::Study;
 use crate::alliance::audit::Audit;
-use crate::alliance::shared::Shared;
+
 use crate::study::calibration::Calibration;
 use crate::study::course::Course;
 use crate::study::rounds::Rounds;
@@ -34,37 +34,6 @@ impl Study {
             study.between_rounds(audit);
         }
         study
-    }
-
-    /// Gives each of the study's [`Since9`](crate::format::format_8::Since9) fields its value, from what format 8 has kept.
-    pub(crate) fn begin_format_9(&mut self, shared: &mut Shared) {
-        self.course.begin_format_9();
-        self.suspicions.restart_clock(&self.charter.body, shared.audit);
-        let is_restored = self.opened_sums.restored_at().is_some();
-        self.versions.begin_format_9(self.is_finished(), is_restored, shared.audit.at);
-        if self.has_patience_run_out() && self.course.has_amendment() {
-            self.scores.renew_patience();
-        }
-        self.scores.begin_format_9(&self.charter.body, self.newest().number, |version| {
-            let sites =
-                self.versions.index_of(version).and_then(|index| self.opened_sums.opened_on(index).last());
-            let counted =
-                shared.roster.sites().filter(|(_, site)| sites.is_some_and(|it| it.contains(site.number)));
-            counted.map(|(name, _)| name.clone()).collect()
-        });
-        let trainer_settings = self.settings().trainer_settings.clone();
-        let is_scored = self.scores.has_scored(self.newest().number);
-        self.opened_sums.begin_format_9(
-            self.calibration.clipping(),
-            is_scored,
-            &trainer_settings,
-            &self.charter.body,
-        );
-        self.opened_sums.note_keys(&self.charter.body, shared.roster);
-    }
-
-    pub(crate) fn remember_target(&mut self, version: u64) {
-        self.course.remember_target(version);
     }
 
     /// A backup begins, and the versions that it will fetch must not be deleted meanwhile.
@@ -102,9 +71,7 @@ impl Study {
     /// Sums may have been opened on the newest model after the backup, and the retry rule cannot know which. So no
     /// round starts until the root has signed a waiver.
     pub(crate) fn resume_from_backup(&mut self, open_round: Option<u64>, audit: &mut Audit) {
-        if !audit.format.is_8() {
-            self.versions.resume_from_backup(&self.needs(), audit);
-        }
+        self.versions.resume_from_backup(&self.needs(), audit);
         if let Some(round) = open_round {
             self.rounds.abort_stripped(round, audit);
             self.between_rounds(audit);
@@ -135,7 +102,7 @@ impl Study {
         let Some(number) = version_after_restore(newest.number, restored_at) else { return };
         audit.record(Event::VersionsLost { after: newest.number, version: number });
         self.versions.renumber_newest(number);
-        self.make_up_for_undone_versions(audit.format);
-        self.opened_sums.note_renumbered(audit.format);
+        self.make_up_for_undone_versions();
+        self.opened_sums.note_renumbered();
     }
 }

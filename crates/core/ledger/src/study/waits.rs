@@ -113,7 +113,7 @@ impl Study {
     }
 
     pub(crate) fn note_model_taken_by(&mut self, study: Option<Name>) {
-        *self.opened_sums.model_taken_by = study;
+        self.opened_sums.model_taken_by = study;
     }
 
     /// Set once a fixed bound has had two rounds repeated, and one more for each group of sites that could sit out. Rounds

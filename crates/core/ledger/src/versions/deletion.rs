@@ -18,14 +18,12 @@ use std::mem;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Name, Signed, Time};
-use wardround_protocol::release::Format;
 use wardround_protocol::{Event, Retention, Version};
 
 use super::Versions;
 use super::backups::Backups;
 use crate::Rejection;
 use crate::alliance::audit::Audit;
-use crate::format::format_8::{LastBackup, Since9};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Deletions {
@@ -36,15 +34,14 @@ pub(super) struct Deletions {
     judged_before: u64,
     /// The versions that the rule would have deleted, but which the study needed or a backup listed.
     spared: BTreeSet<u64>,
-    #[serde(rename = "backup")]
-    backup_of_format_8: LastBackup,
-    backups: Since9<Backups>,
+
+    backups: Backups,
     /// The cluster was restored, and the root may have ended the rule after the backup. So it waits to be given again.
-    is_suspended: Since9<bool>,
+    is_suspended: bool,
     /// The latest backup lists the earlier versions that were not deleted by then.
-    backed_up_before: Since9<u64>,
+    backed_up_before: u64,
     /// The deleted versions that some backup lists, in the form of `deleted`.
-    only_in_backups: Since9<BTreeMap<u64, u64>>,
+    only_in_backups: BTreeMap<u64, u64>,
 }
 
 /// What the rest of a study has to say about its old versions.
@@ -83,7 +80,7 @@ impl Versions {
 
     /// Whether the study has a rule that deletes nothing until it is given again, after a restore or a forced start.
     pub fn is_rule_suspended(&self) -> bool {
-        *self.deletions.is_suspended
+        self.deletions.is_suspended
     }
 
     /// Whether the next entry would end a backup.
@@ -118,7 +115,7 @@ impl Versions {
         }
         audit.record(Event::DeletionAllowed { rule: signed, by: by.clone() });
         (self.deletions.rule, self.deletions.judged_before) = (Some(rule.clone()), 0);
-        *self.deletions.is_suspended = false;
+        self.deletions.is_suspended = false;
         self.deletions.spared.clear();
         self.delete_by(&rule, needs, audit);
         Ok(())
@@ -136,34 +133,29 @@ impl Versions {
         self.deletions.backups.end_silent(audit.at);
         // A permission that became void when the study went on stays so, even if the study stops at the same version again.
         let was_for_its_end = self.deletions.rule.iter().any(|rule| rule.finished_at.is_some());
-        if was_for_its_end && !needs.is_finished && !audit.format.is_8() {
+        if was_for_its_end && !needs.is_finished {
             self.deletions.spared.clear();
         }
-        let mut due = self.given_up(needs, audit.format);
+        let mut due = self.given_up(needs);
         due.retain(|&version| !self.deletions.backups.list(version));
         self.delete(due, audit);
     }
 
     /// The versions that are kept only because a backup lists them.
-    pub(crate) fn given_up(&self, needs: &Needs, format: Format) -> BTreeSet<u64> {
+    pub(crate) fn given_up(&self, needs: &Needs) -> BTreeSet<u64> {
         let Some(rule) = self.rule_in_force(needs) else { return BTreeSet::new() };
         let may_return = |version| rule.finished_at.is_none() && needs.former_bests.contains(&version);
         let is_needed = |version| rule.last > 0 && (needs.versions.contains(&version) || may_return(version));
-        let has_reason = |it| is_needed(it) || rule.keeps_for_good(it, format) || self.is_in_archive(it);
+        let has_reason = |it| is_needed(it) || rule.keeps_for_good(it) || self.is_in_archive(it);
         self.deletions.spared.iter().copied().filter(|&version| !has_reason(version)).collect()
     }
 
     /// The backup's snapshot is taken a moment after this entry, so it may have one more version.
     pub(crate) fn begin_backup(&mut self, id: u64, needs: &Needs, audit: &Audit) {
         let newest = self.newest().number;
-        if audit.format.is_8() {
-            let first = self.first_of_the_last(self.standing_rule().map_or(1, |rule| rule.last));
-            self.deletions.backup_of_format_8.note(audit.at, first, &needs.versions, newest);
-        } else {
-            let given_up = self.given_up(needs, audit.format);
-            self.deletions.backups.begin(id, audit.at, newest + 2, given_up);
-            *self.deletions.backed_up_before = newest + 2;
-        }
+        let given_up = self.given_up(needs);
+        self.deletions.backups.begin(id, audit.at, newest + 2, given_up);
+        self.deletions.backed_up_before = newest + 2;
     }
 
     pub(crate) fn prolong_backup(&mut self, id: u64, at: Time) {
@@ -176,29 +168,9 @@ impl Versions {
 
     /// Goes on in a cluster that was restored from a backup, which lacks the versions that were [given up](Self::given_up).
     pub(crate) fn resume_from_backup(&mut self, needs: &Needs, audit: &mut Audit) {
-        *self.deletions.backups = Backups::default();
+        self.deletions.backups = Backups::default();
         self.delete_due(needs, audit);
         self.suspend_rule();
-    }
-
-    /// `is_restored` says that the study has not gone on since its cluster was restored.
-    pub(crate) fn begin_format_9(&mut self, is_finished: bool, is_restored: bool, at: Time) {
-        if let Some(before) = self.deletions.backup_of_format_8.take() {
-            self.deletions.backups.begin(0, at, before, BTreeSet::new());
-        }
-        // Format 8 did not record which versions its finished backups list.
-        *self.deletions.backed_up_before = self.newest().number + 1;
-        if is_restored {
-            self.suspend_rule();
-        }
-        // A waiver could give a deleted last version a new number, under which it counted as kept.
-        let (newest, copy) = (self.newest().number, self.returns().last().copied());
-        let is_renumbered = copy.is_some_and(|it| it.version == newest && self.is_deleted(it.from_version));
-        let deletes_all =
-            |rule: &Retention| rule.last == 0 && rule.finished_at == copy.map(|it| it.from_version);
-        if is_finished && is_renumbered && !self.is_erased() && self.deletions.rule.iter().any(deletes_all) {
-            add_to_ranges(&mut self.deletions.deleted, newest);
-        }
     }
 
     /// When the rule was signed, unless it is suspended.
@@ -216,7 +188,7 @@ impl Versions {
     }
 
     pub(crate) fn suspend_rule(&mut self) {
-        *self.deletions.is_suspended |= self.standing_rule().is_some();
+        self.deletions.is_suspended |= self.standing_rule().is_some();
     }
 
     fn standing_rule(&self) -> Option<&Retention> {
@@ -243,17 +215,9 @@ impl Versions {
         old.extend(
             self.since(from).iter().map(|version| version.number).take_while(|&number| number < before),
         );
-        old.retain(|&it| {
-            !(rule.keeps_for_good(it, audit.format) || self.is_deleted(it) || self.is_in_archive(it))
-        });
+        old.retain(|&it| !(rule.keeps_for_good(it) || self.is_deleted(it) || self.is_in_archive(it)));
         self.deletions.spared = old;
-        if audit.format.is_8() {
-            let mut due = self.given_up(needs, audit.format);
-            due.retain(|&version| !self.deletions.backup_of_format_8.holds(version, rule, audit.at));
-            self.delete(due, audit);
-        } else {
-            self.delete_due(needs, audit);
-        }
+        self.delete_due(needs, audit);
     }
 
     fn delete(&mut self, versions: BTreeSet<u64>, audit: &mut Audit) {
@@ -262,7 +226,7 @@ impl Versions {
             self.deletions.spared.remove(&version);
             add_to_ranges(&mut ranges, version);
             add_to_ranges(&mut self.deletions.deleted, version);
-            if version < *self.deletions.backed_up_before {
+            if version < self.deletions.backed_up_before {
                 add_to_ranges(&mut self.deletions.only_in_backups, version);
             }
         }

@@ -93,16 +93,6 @@ fn going_back_over_the_best_makes_the_best_of_the_kept_versions_the_best() {
 }
 
 #[test]
-fn no_version_is_the_best_if_format_8_has_not_kept_the_figures_that_would_tell() {
-    let mut rig = under_rule(Rig::signed_in_format_8, None, 100);
-    retain(&mut rig, |it| it.every = Some(4));
-    [2.0, 0.3, 0.4, 0.4, 0.4, 0.2].into_iter().for_each(|it| save(&mut rig, Some(loss(it))));
-    rig.upgrade();
-    restore(&mut rig, 4);
-    assert_eq!(study(&rig).best(), None);
-}
-
-#[test]
 fn backups_hold_no_versions_after_the_best_once_they_have_ended() {
     let mut rig = under_rule(Rig::signed, None, 100);
     retain(&mut rig, |_| {});
@@ -116,15 +106,14 @@ fn backups_hold_no_versions_after_the_best_once_they_have_ended() {
 
 #[test]
 fn an_amendment_renews_the_patience_before_and_during_the_scoring_round() {
-    for (is_format_8, has_begun) in [(false, false), (false, true), (true, true)] {
-        let start = if is_format_8 { Rig::signed_in_format_8 } else { Rig::signed };
-        let mut rig = under_rule(start, Some(2), 100);
+    for has_begun in [false, true] {
+        let mut rig = under_rule(Rig::signed, Some(2), 100);
         (0..3).for_each(|_| save(&mut rig, Some(loss(1.0))));
         if has_begun {
             rig.play_until(Stage::Keys);
         }
         amend(&mut rig, |settings| settings.rounds = 99);
-        rig.upgrade();
+
         if has_begun {
             score(&mut rig, 1.0);
         }
@@ -431,17 +420,6 @@ fn a_model_that_repeated_steps_make_again_is_kept_apart_from_its_scoring_round()
         report(&mut rig, &[(6, 0.9), (sites, 0.8)]);
         assert_eq!(study(&rig).metrics().unwrap().loss.is_some(), is_shown);
     }
-}
-
-#[test]
-fn a_site_that_upgrades_late_does_not_choose_the_best_version() {
-    let mut rig = under_rule(Rig::signed_in_format_8, None, 100);
-    report(&mut rig, &[(5, 0.7), (5, 0.55), (5, 0.6), (5, 0.65)]);
-    rig.upgrade();
-    report(&mut rig, &[(4, 0.3), (4, 0.29), (5, 0.67), (5, 0.66)]);
-    assert_eq!(best(&rig), 1);
-    report(&mut rig, &[(5, 0.54)]);
-    assert_eq!(best(&rig), 8);
 }
 
 #[test]

@@ -137,32 +137,15 @@ fn a_version_that_the_rule_names_is_kept_under_the_number_that_a_restore_gives_i
 
 #[test]
 fn no_waiver_gives_a_deleted_study_a_version() {
-    for is_format_8 in [false, true] {
-        let mut rig = if is_format_8 { Rig::signed_in_format_8(INVITED, QUORUM, |_| {}) } else { Rig::new() };
-        rig.steer(Steering::Stop);
-        retain(&mut rig, |it| (it.finished_at, it.last) = (Some(0), 0));
-        let backup = Backup::of(&rig.ledger);
-        restore(&mut rig, &backup);
-        let waiver = RetryWaiver { after_backup: Some(rig.now), ..rig.waiver(&[]).body };
-        assert_eq!(rig.steer(Steering::AllowRetry(root().sign(waiver))), Outcome::Done);
-        assert_eq!(rig.version() > 0, is_format_8);
-        rig.upgrade();
-        assert_eq!(kept(&rig), [0; 0]);
-    }
-}
-
-#[test]
-fn the_upgrade_frees_what_the_last_backup_of_format_8_has_held() {
-    let mut rig = Rig::signed_in_format_8(INVITED, QUORUM, |_| {});
-    amend(&mut rig, 100);
-    retain(&mut rig, |_| {});
-    begin_backup(&mut rig);
-    save(&mut rig, 4);
-    rig.upgrade();
-    assert_eq!(kept(&rig), [0, 1, 3, 4]);
-    rig.now = rig.now + BACKUP_LEASE;
-    rig.apply(Command::Checkpoint);
-    assert_eq!(kept(&rig), [3, 4]);
+    let mut rig = Rig::new();
+    rig.steer(Steering::Stop);
+    retain(&mut rig, |it| (it.finished_at, it.last) = (Some(0), 0));
+    let backup = Backup::of(&rig.ledger);
+    restore(&mut rig, &backup);
+    let waiver = RetryWaiver { after_backup: Some(rig.now), ..rig.waiver(&[]).body };
+    assert_eq!(rig.steer(Steering::AllowRetry(root().sign(waiver))), Outcome::Done);
+    assert_eq!(rig.version(), 0);
+    assert_eq!(kept(&rig), [0; 0]);
 }
 
 #[test]

@@ -11,7 +11,7 @@ use wardround_protocol::{
     Steering,
 };
 
-use crate::retries::{names, open_and_abort, restore, seals, wait, waiver_after_backup};
+use crate::retries::{names, restore, seals, wait, waiver_after_backup};
 use crate::rig::*;
 
 const EQUAL: [u32; 7] = [60; 7];
@@ -230,20 +230,18 @@ fn a_waiver_for_the_way_back_ends_before_a_model_that_was_only_scored() {
 #[test]
 fn a_study_that_goes_on_after_its_scoring_round_need_not_have_that_rounds_sites_or_weights() {
     for (weights, counted) in [([60, 60, 60, 60, 61], 5), ([60; 5], 4), ([100, 2, 2, 2, 2], 5)] {
-        for signed in [Rig::signed, Rig::signed_in_format_8] {
-            let mut rig = signed(5, 4, |charter: &mut Charter| charter.scores_last = true);
-            set_rounds(&mut rig, 1);
-            assert!(saves(&mut rig, &[60; 5], 0..5));
-            deal(&mut rig, &[60; 5]);
-            rig.seal_with(0..5);
-            rig.play_until(Stage::Unmask);
-            rig.send_releases(0..5).order(Decision::Score(None));
-            rig.upgrade();
-            set_rounds(&mut rig, 9);
-            assert_eq!(wait(&rig, 0..counted as u32), None);
-            assert!(saves(&mut rig, &weights, 0..counted));
-            assert_eq!(flaw_in_the_log(&mut rig), None);
-        }
+        let mut rig = Rig::signed(5, 4, |charter: &mut Charter| charter.scores_last = true);
+        set_rounds(&mut rig, 1);
+        assert!(saves(&mut rig, &[60; 5], 0..5));
+        deal(&mut rig, &[60; 5]);
+        rig.seal_with(0..5);
+        rig.play_until(Stage::Unmask);
+        rig.send_releases(0..5).order(Decision::Score(None));
+
+        set_rounds(&mut rig, 9);
+        assert_eq!(wait(&rig, 0..counted as u32), None);
+        assert!(saves(&mut rig, &weights, 0..counted));
+        assert_eq!(flaw_in_the_log(&mut rig), None);
     }
 }
 
@@ -302,36 +300,14 @@ fn no_leader_can_have_a_repeated_step_clipped_otherwise() {
 }
 
 #[test]
-fn a_round_that_the_last_release_began_with_another_bound_is_not_opened() {
-    let mut rig = Rig::signed_in_format_8(5, 5, |_| {});
-    set_rounds(&mut rig, 99);
-    clip_the_outlier_and(&mut rig, |rig| lose_a_sum(rig, &[60; 5], 0..5));
-    deal(&mut rig, &[60; 5]);
-    rig.seal_with(0..5);
-    rig.play_until(Stage::Reports);
-    let repeat = rig.send_mask_keys(0..5).repeat_after(wardround_secagg::Pass::Reports);
-    rig.order(repeat);
-    deal(&mut rig, &[60; 5]);
-    rig.upgrade();
-    // With an outlier, the round would be repeated before it reached the gate.
-    rig.updates.clear();
-    rig.seal_with(0..5);
-    assert_eq!(rig.conclude(), Decision::Abort(AbortReason::RetryRule));
-    rig.updates.insert(OUTLIER, 0.5);
-    assert!(saves(&mut rig, &[60; 5], 0..5));
-}
-
-#[test]
 fn undoing_a_restore_keeps_the_bound_on_outliers() {
-    for upgrades_between in [false, true] {
-        let mut rig = if upgrades_between { Rig::signed_in_format_8(5, 5, |_| {}) } else { Rig::sized(5, 5) };
-        set_rounds(&mut rig, 99);
-        let bound = clip_the_outlier(&mut rig).bound;
-        restore(&mut rig, 1);
-        rig.upgrade();
-        restore(&mut rig, 2);
-        assert_eq!(clipping_of_next_round(&mut rig).bound, bound);
-    }
+    let mut rig = Rig::sized(5, 5);
+    set_rounds(&mut rig, 99);
+    let bound = clip_the_outlier(&mut rig).bound;
+    restore(&mut rig, 1);
+
+    restore(&mut rig, 2);
+    assert_eq!(clipping_of_next_round(&mut rig).bound, bound);
 }
 
 #[test]
@@ -373,37 +349,6 @@ fn a_study_that_is_started_again_after_a_backup_is_restored_waits_for_the_roots_
     assert_eq!(rig.decide(Decision::Invite((0..INVITED).map(name).collect())), Outcome::NoOp);
     rig.steer(Steering::AllowRetry(waiver_after_backup(&rig)));
     assert!(rig.version() > 1_000_000 && seals(&mut rig, 0..QUORUM));
-}
-
-#[test]
-fn an_upgrade_lets_a_lost_sum_be_retried_as_before() {
-    for (retry, is_safe) in [(0..7, true), (0..4, true), (0..6, false)] {
-        let mut rig = Rig::signed_in_format_8(7, 4, |_| {});
-        open_and_abort(&mut rig, 0..7);
-        rig.upgrade();
-        assert_eq!(saves(&mut rig, &[10; 7], retry), is_safe);
-    }
-}
-
-/// That release has forgotten the weights, and the one before it may have cut a tensor.
-#[test]
-fn a_step_that_an_older_release_saved_is_repeated_only_with_a_waiver_for_its_sites_or_among_enough_newcomers()
-{
-    let restored = || {
-        let mut rig = Rig::signed_in_format_8(12, 4, |_| {});
-        set_rounds(&mut rig, 99);
-        assert!(saves(&mut rig, &[60; 12], 0..7));
-        rig.upgrade();
-        go_back_with_the_same_sites(&mut rig, 0);
-        rig
-    };
-    let mut rig = restored();
-    assert!(!saves(&mut rig, &[60; 12], 0..7) && !saves(&mut rig, &[60; 12], 0..4));
-    let all = Vec::from_iter(0..7);
-    assert_eq!(asked_for(&rig, 0..7), (names(&all), Some(ChangedTerms::Unrecorded)));
-    rig.steer(Steering::AllowRetry(rig.waiver(&all)));
-    assert!(saves(&mut rig, &[60; 12], 0..7));
-    assert!(saves(&mut restored(), &[60; 12], 0..12));
 }
 
 pub fn long_study(sites: usize, quorum: usize, edit: impl FnOnce(&mut Charter)) -> Rig {

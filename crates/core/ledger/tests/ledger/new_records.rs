@@ -30,18 +30,10 @@ fn a_sum_is_hidden_if_another_figure_has_a_few_more_records() {
 }
 
 #[test]
-fn so_it_is_if_the_first_figures_are_from_before_the_upgrade() {
-    let mut rig = for_many_rounds(Rig::signed_in_format_8(12, 4, |_| {}));
-    assert_eq!(shown(&mut rig, 0..8, 0, 0), 2);
-    rig.upgrade();
-    assert_eq!([1, 1, 0].map(|records| shown(&mut rig, 0..8, 0, records)), [0, 0, 2]);
-}
-
-#[test]
 fn figures_of_format_6_are_kept_apart_too() {
-    let mut rig = for_many_rounds(Rig::signed_in_format_8(12, 4, |_| {}));
+    let mut rig = for_many_rounds(Rig::signed(12, 4, |_| {}));
     save(&mut rig, 0..8, 0, Metrics { loss_millionths: Some(500_000), records: 800, ..Default::default() });
-    rig.upgrade();
+
     let losses = [7, 8].map(|n| save(&mut rig, 0..n as usize, 0, metrics(n, 100 * u64::from(n))).loss);
     assert_eq!(losses, [None, Some(0.5)]);
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use wardround_fixtures::CurrentStudy;
 use wardround_ledger::{Decision, Outcome};
-use wardround_protocol::release::Format;
+
 use wardround_protocol::{Operation, RoundLimits, SiteMessage, Stage, wanted_holders};
 use wardround_secagg::{chance_of_too_few_holders, default_colluders};
 
@@ -50,13 +50,13 @@ fn a_sealed_round_is_saved_while_a_quorum_of_its_sites_is_online() {
 /// The chance that too few holders are left when a third of the sites vanish, and a tenth of the rest.
 fn chance_of_a_loss(sites: u32) -> f64 {
     let colluders = default_colluders(sites);
-    chance_of_too_few_holders(sites, wanted_holders(sites, colluders, Format::NEWEST), colluders, 0.1)
+    chance_of_too_few_holders(sites, wanted_holders(sites, colluders), colluders, 0.1)
 }
 
 #[test]
 fn a_round_of_up_to_3000_sites_keeps_its_holders_when_a_third_vanish_and_a_tenth_of_the_rest() {
     assert!([300, 1000, 2000, 3000].into_iter().all(|sites| chance_of_a_loss(sites) < 0.001));
-    assert_eq!([Format::OLDEST, Format::NEWEST].map(|format| wanted_holders(3000, 30, format)), [128, 464]);
+    assert_eq!(wanted_holders(3000, 30), 464);
 }
 
 #[test]

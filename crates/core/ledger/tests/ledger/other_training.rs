@@ -153,7 +153,6 @@ fn sites_that_all_train_until_their_time_is_up_retry_a_lost_sum_without_the_root
         assert!(opens_with_notes(&mut rig, sites, &all, CUT_SHORT));
         rig.order(Decision::Abort(AbortReason::TooFewShares));
         assert!(opens_with_notes(&mut rig, sites, &all, CUT_SHORT));
-        assert!(opens_with_notes(&mut upgraded_after_a_lost_sum(sites), sites, &all, CUT_SHORT));
     }
 }
 
@@ -175,25 +174,6 @@ fn a_site_must_have_its_local_tensors_in_both_passes_or_in_neither() {
         go_back_over_the_opened_sum(&mut rig);
         assert_eq!(opens_with_notes(&mut rig, 5, then, !CUT_SHORT), first == then);
     }
-}
-
-#[test]
-fn a_sum_that_format_8_lost_takes_the_notes_of_its_first_retry() {
-    for sites in [3, 5, 12] {
-        let mut rig = upgraded_after_a_lost_sum(sites);
-        for _ in 0..2 {
-            assert!(opens_with_notes(&mut rig, sites, &[1], !CUT_SHORT));
-            rig.order(Decision::Abort(AbortReason::TooFewShares));
-        }
-        assert!(!opens_with_notes(&mut rig, sites, &[1, 2], !CUT_SHORT));
-        assert_eq!(flaw_in_the_log(&mut rig), None);
-    }
-}
-
-#[test]
-fn a_site_that_is_first_cut_short_after_the_upgrade_is_not_shown_by_the_retry() {
-    let is_opened = opens_with_notes(&mut upgraded_after_a_lost_sum(5), 5, &[1], CUT_SHORT);
-    assert!(!is_opened, "the lost sum may have had the whole update");
 }
 
 #[test]
@@ -230,14 +210,6 @@ fn waive_site_1(rig: &mut Rig, sites: usize, cut_short: &[usize]) {
         assert!(!opens_with_notes(rig, sites, cut_short, CUT_SHORT));
         rig.steer(Steering::AllowRetry(rig.waiver(&[0, 2])));
     }
-}
-
-fn upgraded_after_a_lost_sum(sites: usize) -> Rig {
-    let mut rig = Rig::signed_in_format_8(sites, sites, |_| {});
-    rig.update = 1e-4;
-    lose_a_sum(&mut rig, &WEIGHTS[..sites], 0..sites);
-    rig.upgrade();
-    rig
 }
 
 /// Whether the sum of so many `sites` is opened, if those `noting` say that they were cut short, or else lacked their tensors.

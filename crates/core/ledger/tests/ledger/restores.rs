@@ -133,14 +133,12 @@ fn a_study_that_has_no_step_left_after_a_restore_says_so_when_it_is_given_the_wa
 
 #[test]
 fn a_restored_clusters_list_of_nodes_has_a_higher_revision_than_the_lost_ones_had() {
-    for mut rig in [Rig::new(), Rig::signed_in_format_8(INVITED, QUORUM, |_| {})] {
-        let backup = Backup::of(&rig.ledger);
-        assert_eq!(rig.operate(Operation::RevokeNode(9)), Outcome::Done);
-        let lost = rig.ledger.cluster_config().revision;
-        restore(&mut rig, &backup);
-        rig.upgrade();
-        assert!(rig.ledger.cluster_config().revision > lost);
-    }
+    let mut rig = Rig::new();
+    let backup = Backup::of(&rig.ledger);
+    assert_eq!(rig.operate(Operation::RevokeNode(9)), Outcome::Done);
+    let lost = rig.ledger.cluster_config().revision;
+    restore(&mut rig, &backup);
+    assert!(rig.ledger.cluster_config().revision > lost);
 }
 
 /// No node's kit has outlasted the loss here.

@@ -27,17 +27,6 @@ fn a_confirmation_needs_its_own_signature_even_if_its_shares_have_theirs() {
     rig.refuses(0, SiteMessage::Confirm(confirm), Refusal::BadSignature);
 }
 
-/// A site can be given a new key between a node's check of its message and the entry.
-#[test]
-fn a_nodes_check_of_a_signature_counts_only_if_it_used_the_sites_present_key() {
-    let mut rig = Rig::at(Stage::Keys);
-    let message = rig.keys(1, |keys| keys.site = name(0));
-    let verified_key = wardround_ledger::verified_key(&message, key(1).public());
-    assert!(verified_key.is_some());
-    let command = Command::Site { id: 1, sender: name(0), message, shares: Default::default(), verified_key };
-    assert!(matches!(rig.apply(command), Outcome::Refused { reason: Refusal::BadSignature, .. }));
-}
-
 #[test]
 fn a_deal_must_name_the_key_that_signs_it() {
     let mut rig = Rig::at(Stage::Deal);
@@ -268,5 +257,13 @@ fn the_forecast_of_every_study_that_may_start_fits_in_the_log() {
     };
     forecast.plan.tensors = vec![Some(span); most];
     // The replicated log takes commands of up to 16 MiB.
-    assert!(wardround_identity::codec::encode(&Decision::Open(forecast)).len() < 14 << 20);
+    assert!(
+        wardround_identity::codec::encode(&Decision::OpenSum {
+            forecast,
+            idle_sites: 0,
+            clipped: wardround_plan::ClippedSites::Nobody
+        })
+        .len()
+            < 14 << 20
+    );
 }

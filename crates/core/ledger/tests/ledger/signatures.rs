@@ -56,7 +56,6 @@ fn a_withdrawal_that_its_site_did_not_sign_changes_nothing() {
         sender: name(site),
         message: SiteMessage::Withdraw(Withdrawal { study, round: 1, cause: WithdrawalCause::TrainerFailed }),
         shares: ShareCheck::Unchecked,
-        verified_key: None,
     };
     for forged in [None, Some(authorship_of(&rig, withdraw(1)))] {
         assert_eq!(apply_as_it_is(&mut rig, withdraw(0), forged), Outcome::NotKept);

@@ -10,7 +10,7 @@ use crate::rig::*;
 
 fn in_log(site: usize, deal: Deal) -> Command {
     let (sender, message) = (name(site), SiteMessage::Deal(deal));
-    Command::Site { id: rand::random(), sender, message, shares: ShareCheck::InLog, verified_key: None }
+    Command::Site { id: rand::random(), sender, message, shares: ShareCheck::InLog }
 }
 
 #[test]

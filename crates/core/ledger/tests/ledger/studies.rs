@@ -97,16 +97,13 @@ fn a_leader_cannot_invite_a_site_that_the_charter_does_not_name() {
 }
 
 #[test]
-fn a_study_starts_only_within_the_signed_range_of_its_time_box_unless_release_0_4_logged_it() {
-    for (mut rig, may) in [(Rig::new(), false), (Rig::signed_in_format_8(INVITED, QUORUM, |_| {}), true)] {
-        let FirstModel { hash, fixed_part } = first_model(b"another");
-        let sepsis = study(&rig, "sepsis").charter.body.clone();
-        let charter =
-            root().sign(Charter { name: called("stroke"), first_model: hash, fixed_part, ..sepsis });
-        let outcome = start(&mut rig, charter, |settings| settings.expected_training_ms = 601_000);
-        let is_refused = matches!(outcome, Outcome::Rejected(Rejection::InvalidStudy(_)));
-        assert_eq!((outcome == Outcome::Done, is_refused), (may, !may));
-    }
+fn a_study_starts_only_within_the_signed_range_of_its_time_box() {
+    let mut rig = Rig::new();
+    let FirstModel { hash, fixed_part } = first_model(b"another");
+    let sepsis = study(&rig, "sepsis").charter.body.clone();
+    let charter = root().sign(Charter { name: called("stroke"), first_model: hash, fixed_part, ..sepsis });
+    let outcome = start(&mut rig, charter, |settings| settings.expected_training_ms = 601_000);
+    assert!(matches!(outcome, Outcome::Rejected(Rejection::InvalidStudy(_))));
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! What a round's pooled figures do to a study that has a target.
 
 use wardround_fixtures::CurrentStudy;
-use wardround_ledger::{Command, Decision, Outcome, Study};
+use wardround_ledger::{Decision, Outcome, Study};
 use wardround_model::{Metrics, Provenance};
 use wardround_protocol::{Event, Settings, Stage, Steering, Target};
 
@@ -39,25 +39,11 @@ fn the_version_that_reached_the_target_is_not_deleted() {
 
 #[test]
 fn the_version_that_reached_the_target_is_kept_when_the_study_goes_on() {
-    for mut rig in [Rig::new(), Rig::signed_in_format_8(INVITED, QUORUM, |_| {})] {
-        rig.steer(Steering::Amend(Settings { rounds: 9, ..study(&rig).settings().clone() }));
-        retain(&mut rig, |_| {});
-        rig = after_a_round(rig, Some(figures(0.0, 0.5)));
-        rig.upgrade();
-        rig.steer(Steering::Resume);
-        rig = after_a_round(after_a_round(rig, None), None);
-        assert_eq!(kept(&rig), [0, 2, 3]);
-    }
-}
-
-#[test]
-fn the_upgrade_recalls_a_target_that_format_8_had_forgotten() {
-    let mut rig = Rig::signed_in_format_8(INVITED, QUORUM, |_| {});
+    let mut rig = Rig::new();
     rig.steer(Steering::Amend(Settings { rounds: 9, ..study(&rig).settings().clone() }));
     retain(&mut rig, |_| {});
     rig = after_a_round(rig, Some(figures(0.0, 0.5)));
     rig.steer(Steering::Resume);
-    rig.apply(Command::Upgrade { at_target: vec![(rig.study(), 0)] });
     rig = after_a_round(after_a_round(rig, None), None);
     assert_eq!(kept(&rig), [0, 2, 3]);
 }

@@ -25,7 +25,7 @@ use wardround_plan::{ClipNorm, Terms};
 use wardround_privacy::{BadPrivacy, Privacy};
 
 pub use self::best::{BadBest, Best, BestRule, Mode, Patience, Ranked};
-pub use self::old::OldCharter;
+pub use self::old::{CharterV1, CharterV2, OldCharter};
 pub use self::panel::Panel;
 pub use self::round_limits::RoundLimits;
 pub use self::shown_sites::{BadShownSites, MetricSlot};
@@ -102,7 +102,7 @@ pub struct Charter {
 }
 
 impl Charter {
-    /// What the root signed, if it did so with release 0.2.0 or 0.3.0. The terms that were added since then have
+    /// What the root signed, if it did so with an earlier release. The terms that were added since then have
     /// values that nobody signed.
     ///
     /// With any term changed this is a new charter, so an old signature never covers more than [`OldCharter::terms`].
@@ -110,15 +110,20 @@ impl Charter {
         self.read_from.as_deref().filter(|old| old.terms() == *self)
     }
 
+    /// Whether release 0.2.0 or 0.3.0 signed the charter that these terms were read from.
+    pub fn is_v1(&self) -> bool {
+        matches!(self.read_from.as_deref(), Some(OldCharter::V1(_)))
+    }
+
     /// The charter of another run of the same series, if the series has that run.
     pub fn of_run(&self, run: u32) -> Option<Self> {
         let series = self.series.as_ref()?;
-        let FirstModel { hash: first_model, fixed_part } =
+        let model @ FirstModel { hash: first_model, fixed_part } =
             *series.first_models.get(usize::try_from(run.checked_sub(1)?).ok()?)?;
         let name = Series::name_of_run(&series.name, run)?;
         let series = Some(Series { run, ..series.clone() });
         Some(match self.as_old() {
-            Some(old) => OldCharter { name, first_model, fixed_part, series, ..old.clone() }.terms(),
+            Some(old) => old.of_run(name, model, series).terms(),
             None => Self { name, first_model, fixed_part, series, ..self.clone() },
         })
     }
@@ -131,7 +136,7 @@ impl Charter {
 
     /// Names the study in everything that sites sign.
     pub fn digest(&self) -> Digest {
-        self.as_old().map_or_else(|| Digest::of_value("wardround study v2", self), OldCharter::digest)
+        self.as_old().map_or_else(|| Digest::of_value("wardround study v3", self), OldCharter::digest)
     }
 
     pub fn accepts(&self, risk: Risk) -> bool {
@@ -208,13 +213,13 @@ pub fn runs_of(signed: &Signed<Charter>) -> Vec<Signed<Charter>> {
 }
 
 impl Statement for Charter {
-    const DOMAIN: &'static str = "wardround charter v2";
+    const DOMAIN: &'static str = "wardround charter v3";
 
     fn signed_digest(&self) -> Digest {
         let first = self.first_of_series();
         let signed = first.as_ref().unwrap_or(self);
         match signed.as_old() {
-            Some(old) => Digest::of_value(OldCharter::DOMAIN, old),
+            Some(old) => old.signed_digest(),
             None => Digest::of_value(Self::DOMAIN, signed),
         }
     }

@@ -59,36 +59,6 @@ impl Panel {
     /// After so many figures in a row that were not measured, those use up the patience too.
     const MOST_WITHOUT_PATIENCE: usize = 12;
 
-    /// Begins with the figures that format 8 kept, and compared as they were: those of the former `bests`, and the `latest`.
-    pub fn after_format_8(
-        charter: &Charter,
-        bests: &[(u64, f64)],
-        latest: Option<&Metrics>,
-        sites_of: impl Fn(u64) -> Vec<Name>,
-    ) -> Self {
-        let Some(rule) = &charter.best else { return Self::default() };
-        let mut numbers = BTreeMap::new();
-        let mut old = |version, value, records, was_the_best| Figure {
-            version,
-            value,
-            sites: Sites::of(&sites_of(version), charter, rule, &mut numbers),
-            records,
-            scale: Scale::default(),
-            score: Some(value),
-            is_measured: true,
-            was_the_best,
-        };
-        let mut figures = Vec::from_iter(bests.iter().map(|&(version, value)| old(version, value, 0, true)));
-        if let Some(latest) = latest
-            && let Some((value, provenance)) = rule.figure(latest).zip(latest.provenance.as_ref())
-            && bests.last().is_some_and(|&(best, _)| best < provenance.evaluated_version)
-        {
-            let records = latest.records_of(&rule.metric).unwrap_or(0);
-            figures.push(old(provenance.evaluated_version, value, records, false));
-        }
-        Self { figures, returns: Vec::new(), numbers }
-    }
-
     /// Takes a version's [figure](BestRule::figure) from a round that has counted these sites. `None` if it is not ranked.
     pub fn rank(
         &mut self,

@@ -94,7 +94,7 @@ impl StudyFile {
     /// This file, with its first model prepared as it was for this charter. Release 0.2.0 noted no running statistics in
     /// the model's header, and its charters look like those of 0.3.0, so only the signed hash tells them apart.
     pub fn as_read_for(self, signed: &Charter) -> Result<Self, StudyFileError> {
-        if signed.as_old().is_none() {
+        if !signed.is_v1() {
             return Ok(self);
         }
         let unnoted = Self { leaves_statistics_unnoted: true, ..self.clone() };

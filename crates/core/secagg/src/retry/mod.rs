@@ -13,7 +13,7 @@
 //! A site whose own figures are shown is in no pooled figure. So the sets must also be safe without such sites.
 
 mod combinations;
-mod format_8;
+
 mod picks;
 mod site_set;
 mod span;
@@ -63,9 +63,6 @@ enum Weighing<T> {
     Updates {
         sums: UpdateSums<T>,
         next_idle: Option<u32>,
-    },
-    Format8 {
-        opened_weights: BTreeMap<T, u32>,
     },
 }
 
@@ -245,9 +242,6 @@ impl<T: Ord + Copy> Rule<T> {
                 weights.is_none_or(|weights| {
                     !sums.expose_a_site(&Updates::new(weights, *next_idle), &self.exempt)
                 })
-            }
-            Weighing::Format8 { opened_weights } => {
-                !self.has_lopsided_difference(&(whole - &self.exempt), opened_weights)
             }
         }
     }

@@ -52,7 +52,7 @@ impl<T: Ord + Copy> Rule<T> {
         let weights: Option<Vec<u32>> = set.iter().map(|site| self.next_weights.get(site).copied()).collect();
         let must_be_balanced = match &self.weighing {
             Weighing::Updates { sums, .. } => self.is_weighed() && !sums.allows_dominant_site,
-            Weighing::None | Weighing::Format8 { .. } => self.is_weighed(),
+            Weighing::None => self.is_weighed(),
         };
         let is_exposing = |weights: Vec<u32>| match self.without_idle_sites(&weights) {
             Some(movers) => movers.len() < 3 || must_be_balanced && is_lopsided(movers),

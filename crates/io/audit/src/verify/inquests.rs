@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use wardround_identity::{Name, Time};
 use wardround_legacy::audit as old;
-use wardround_protocol::release::Format;
 
 use super::flaw::{Flaw, ensure};
 
@@ -72,7 +71,7 @@ impl Inquests {
     }
 
     /// Ends a suspension that has run its course, or a site's first debt for a wrap.
-    pub fn lapse(&mut self, round: u64, site: Name, step: u64, format: Format) -> Result<(), Flaw> {
+    pub fn lapse(&mut self, round: u64, site: Name, step: u64) -> Result<(), Flaw> {
         if self.inherited_suspects.remove(&site) {
             return Ok(());
         }
@@ -82,7 +81,7 @@ impl Inquests {
             false => LEAST_SUSPENSION_VERSIONS,
         };
         let has_served = matches!(part, Part::Suspended(since) if step >= since + least);
-        if !has_served && self.open[&round].may_have_wrapped && !format.is_8() {
+        if !has_served && self.open[&round].may_have_wrapped {
             self.pardons.entry(site.clone()).or_insert(round);
         }
         // Such a site stays in the inquest, since a neighbour may still dispute its edges.

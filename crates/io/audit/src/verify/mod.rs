@@ -8,7 +8,7 @@ mod evidence;
 mod flaw;
 mod history;
 mod inquests;
-mod old_ranking;
+
 mod retries;
 mod roster;
 mod round;

@@ -9,7 +9,7 @@ use wardround_identity::{Membership, Name, PublicKey, Rotation, Signed, Time};
 use wardround_legacy::audit as old_rules;
 use wardround_legacy::protocol as old;
 use wardround_merkle::Hash;
-use wardround_protocol::release::{Format, formats};
+use wardround_protocol::release::formats;
 use wardround_protocol::{AllianceEvent, Checkpoint, Event, Line};
 
 use super::authors::Authors;
@@ -121,12 +121,8 @@ impl Rules {
             _ => return Ok(()),
         };
         *self = match (mem::take(self), from_format) {
-            (Self::Old(..), None) if line.seq == 0 => {
-                Self::Present(History::new(Format(format)), Authors::default())
-            }
-            (Self::Old(history, authors), Some(from_format))
-                if from_format == history.format() && Format(format).is_8() =>
-            {
+            (Self::Old(..), None) if line.seq == 0 => Self::Present(History::default(), Authors::default()),
+            (Self::Old(history, authors), Some(from_format)) if from_format == history.format() => {
                 Self::Present(history.try_into()?, authors.into())
             }
             _ => return Err(Flaw::MisplacedFormat),

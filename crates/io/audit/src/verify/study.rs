@@ -7,7 +7,6 @@ use wardround_legacy::audit as old;
 use wardround_model::Metrics;
 use wardround_plan::RepeatCause;
 use wardround_protocol::numbering::{step_of, version_after_restore};
-use wardround_protocol::release::Format;
 use wardround_protocol::{
     AbortReason, CapPermit, Charter, Conviction, Dealing, Event, Line, Packed, Panel, Patience, PrivacySpent,
     Ranked, Restoration, Retention, RetryWaiver, Settings, Upload, heaviest_three,
@@ -15,7 +14,7 @@ use wardround_protocol::{
 
 use super::flaw::{Flaw, ensure};
 use super::inquests::Inquests;
-use super::old_ranking::OldRanking;
+
 use super::retries::Retries;
 use super::roster::Roster;
 use super::round::Round;
@@ -58,13 +57,11 @@ pub(super) struct Study {
     retention: Option<Retention>,
     /// The cluster has been restored since that rule was given.
     pub is_retention_suspended: bool,
-    /// The versions that have reached a target since format 9 began.
+    /// The versions that have reached a target .
     at_target: BTreeSet<u64>,
     patience: Patience,
     panel: Panel,
-    old_ranking: OldRanking,
-    /// In format 8: the open round has an amendment that came after the patience had run out.
-    is_amended_late: bool,
+
     /// The quorum of the latest settings, with which a finished study would go on.
     last_quorum: u32,
     pub inquests: Inquests,
@@ -74,23 +71,12 @@ pub(super) struct Study {
 /// What all studies share, as of the line being read.
 pub(super) struct Shared<'a> {
     /// Says by which rules the line is judged.
-    pub format: Format,
     pub root_key: &'a PublicKey,
     pub roster: &'a mut Roster,
     pub tally: &'a mut Tally,
 }
 
 impl Study {
-    /// Takes the `upgraded` line, at which the rules of format 9 begin.
-    pub fn begin_format_9(&mut self) {
-        self.is_retention_suspended = self.retries.restored_at.is_some();
-        if self.is_amended_late {
-            self.patience = Patience::default();
-        }
-        self.panel = std::mem::take(&mut self.old_ranking).into_panel(&self.charter, &self.retries);
-        self.retries.begin_format_9();
-    }
-
     pub fn new(charter: Charter, settings: &Settings) -> Self {
         Self {
             digest: charter.digest(),
@@ -108,8 +94,7 @@ impl Study {
             at_target: BTreeSet::new(),
             patience: Patience::default(),
             panel: Panel::default(),
-            old_ranking: OldRanking::default(),
-            is_amended_late: false,
+
             last_quorum: settings.quorum,
             inquests: Inquests::default(),
             retries: Retries::new(&settings.trainer_settings),
@@ -124,7 +109,7 @@ impl Study {
 
     #[deny(clippy::wildcard_enum_match_arm)]
     pub fn record(&mut self, line: Line, shared: Shared) -> Result<(), Flaw> {
-        let Shared { format, root_key, roster, tally } = shared;
+        let Shared { root_key, roster, tally } = shared;
         if let Event::Sealed { round, .. } | Event::Opened { round, .. } = line.event {
             self.round(round)?.check_none_is_shut_out()?;
         }
@@ -138,16 +123,16 @@ impl Study {
                 self.retries.renumber(version);
             }
             Event::Convicted { site, conviction } => self.convict(site, &conviction, roster, root_key)?,
-            Event::Amended { settings, .. } => self.amend(&settings, format)?,
+            Event::Amended { settings, .. } => self.amend(&settings)?,
             Event::Restored { version, from_version, hash, signature, .. } => {
-                if self.patience.has_run_out(&self.charter) && !format.is_8() {
+                if self.patience.has_run_out(&self.charter) {
                     self.quorum = Some(self.last_quorum);
                 }
                 self.restore(version, from_version, hash, signature, root_key)?
             }
             Event::Invited { round, base_version, quorum, sites } => {
                 self.invite(round, base_version, quorum, sites.clone(), line.seq, roster)?;
-                let now = Some(line.at).filter(|_| self.charter.privacy.is_none() && !format.is_8());
+                let now = Some(line.at).filter(|_| self.charter.privacy.is_none());
                 sites.iter().try_for_each(|site| self.inquests.may_invite(site, now))?
             }
             Event::CohortFormed { round, context, .. } => self.round(round)?.form(context)?,
@@ -166,7 +151,7 @@ impl Study {
             Event::Sealed { round, sites } => {
                 self.round(round)?.seal(&sites)?;
                 let weights = self.round(round)?.standing_weights();
-                self.retries.seal(round, &sites, &weights, &self.charter, format)?;
+                self.retries.seal(round, &sites, &weights, &self.charter)?;
             }
             Event::Confirmed { round } => self.round(round)?.confirm()?,
             Event::Opened { round, idle_sites, clipped_evenly } => {
@@ -174,14 +159,7 @@ impl Study {
                 let weights = self.round(round)?.standing_weights();
                 let cap = self.retries.weight_cap();
                 ensure(!self.charter.is_lopsided(cap, weights.values().copied()), Flaw::LopsidedSum(round))?;
-                if !format.is_8() {
-                    self.retries.check_terms(
-                        round,
-                        &weights,
-                        (&idle_sites, clipped_evenly),
-                        &self.charter,
-                    )?;
-                }
+                self.retries.check_terms(round, &weights, (&idle_sites, clipped_evenly), &self.charter)?;
                 self.retries.open(weights);
             }
             Event::CapAllowed { permit, .. } => {
@@ -190,9 +168,8 @@ impl Study {
             }
             Event::DeletionAllowed { rule, .. } => {
                 let follows = |rule: &Retention, present: &Retention| {
-                    // From format 9 on, a forced start suspends a rule too, and that leaves no line.
-                    let may_be_suspended = self.is_retention_suspended || !format.is_8();
-                    present.signed_at < rule.signed_at || (may_be_suspended && present == rule)
+                    // A forced start suspends a rule too, and that leaves no line.
+                    present.signed_at < rule.signed_at || present == rule
                 };
                 let rule = rule.verify(root_key).ok().filter(|rule| rule.study == self.digest);
                 let rule = rule.filter(|rule| self.retention.iter().all(|present| follows(rule, present)));
@@ -200,18 +177,16 @@ impl Study {
                 self.is_retention_suspended = false;
             }
             Event::Deleted { from, before } => {
-                ensure(self.may_delete(from, before, format), Flaw::UnsignedDeletion)?;
-                self.old_ranking.note_deleted(from..before);
+                ensure(self.may_delete(from, before), Flaw::UnsignedDeletion)?;
             }
             Event::CapLowered { round, weight_cap, weights, dealings } => {
-                if self.round(round)?.is_forming() && !format.is_8() {
+                if self.round(round)?.is_forming() {
                     self.check_dealings(round, &weights, &dealings, roster)?;
                 }
                 let (charter, cap) = (self.charter.clone(), self.retries.weight_cap());
                 self.round(round)?.weigh_for_cap(&weights, |sealed| charter.lopsided_among(cap, sealed))?;
                 let declared = Vec::from_iter(weights.into_values());
-                let needed = if declared.len() < self.round(round)?.standing_weights().len() && !format.is_8()
-                {
+                let needed = if declared.len() < self.round(round)?.standing_weights().len() {
                     charter.cap_beside_idle_sites(cap, &declared, self.cap_permit.as_ref())
                 } else {
                     charter.needed_cap(cap, declared)
@@ -222,14 +197,14 @@ impl Study {
             }
             Event::CapRaised { round, weight_cap, weights } => {
                 self.round(round)?.weigh_for_cap(&weights, |_| None)?;
-                ensure(!format.is_8(), Flaw::WrongCap)?;
+
                 self.retries.raise_cap(weight_cap, &Vec::from_iter(weights.into_values()), &self.charter)?;
             }
             Event::CapRestored { round, weight_cap } => {
-                ensure(self.round(round).is_ok() && !format.is_8(), Flaw::WrongCap)?;
+                ensure(self.round(round).is_ok(), Flaw::WrongCap)?;
                 self.retries.restore_cap(weight_cap)?;
             }
-            Event::RetryAllowed { waiver, .. } => self.waive(&waiver, root_key, format)?,
+            Event::RetryAllowed { waiver, .. } => self.waive(&waiver, root_key)?,
             Event::Saved {
                 round,
                 version,
@@ -244,24 +219,24 @@ impl Study {
                 ..
             } => {
                 ensure(!self.patience.has_run_out(&self.charter), Flaw::WrongPatience)?;
-                if let Some(figure) = self.figure(metrics, &sites, format)
+                if let Some(figure) = self.figure(metrics, &sites)
                     && let Some(rule) = &self.charter.best
                 {
                     self.patience.note(rule, figure);
                 }
                 self.round(round)?.save(&sites)?;
                 ensure(weight_cap == self.retries.weight_cap(), Flaw::WrongCap)?;
-                ensure(self.retries.clips_alike(clip_norm) || format.is_8(), Flaw::UnsafeRetry(round))?;
+                ensure(self.retries.clips_alike(clip_norm), Flaw::UnsafeRetry(round))?;
                 if clipped_sites > 0 {
                     self.retries.note_outlier();
                 }
                 self.extend_chain(version, hash, parent)?;
                 tally.saved += 1;
                 tally.counted += self.close_round();
-                ensure(epsilon_spent == self.epsilon_spent(format), Flaw::WrongEpsilon)?;
+                ensure(epsilon_spent == self.epsilon_spent(), Flaw::WrongEpsilon)?;
             }
             Event::Scored { round, version, sites, metrics } => {
-                self.figure(metrics, &sites, format);
+                self.figure(metrics, &sites);
                 ensure(self.charter.scores_last && version == self.newest().0, Flaw::WrongScoring)?;
                 self.round(round)?.save(&sites)?;
                 self.retries.note_scored();
@@ -284,9 +259,7 @@ impl Study {
                 tally.in_aborted_rounds += self.close_round();
             }
             Event::InquestOpened { round, .. } => self.inquests.open(round, line.at, &roster.convicted)?,
-            Event::Excused { round, site } => {
-                self.inquests.lapse(round, site, step_of(self.newest().0), format)?
-            }
+            Event::Excused { round, site } => self.inquests.lapse(round, site, step_of(self.newest().0))?,
             Event::Answered { round, site } => self.inquests.answer(round, site)?,
             Event::Suspended { round, site } => {
                 self.inquests.suspend(round, site, step_of(self.newest().0))?
@@ -295,7 +268,7 @@ impl Study {
             Event::InquestClosed { round, node_at_fault } => self.inquests.close(round, node_at_fault)?,
             Event::TargetReached { version } => {
                 self.between_rounds(version.saturating_add(1))?;
-                self.at_target.extend(Some(version).filter(|_| !format.is_8()));
+                self.at_target.extend(Some(version));
             }
             Event::StudyFinished { version } => {
                 self.between_rounds(version)?;
@@ -319,23 +292,19 @@ impl Study {
     }
 
     /// The figure by which the round that has counted these sites is compared with others, if it has one.
-    fn figure(&mut self, metrics: Option<Metrics>, sites: &[Name], format: Format) -> Option<Ranked> {
+    fn figure(&mut self, metrics: Option<Metrics>, sites: &[Name]) -> Option<Ranked> {
         let (version, _) = self.newest();
-        if format.is_8() {
-            self.old_ranking.rank(self.charter.best.as_ref()?, version, metrics)
-        } else {
-            self.panel.rank(&self.charter, version, &metrics?, sites)
-        }
+        self.panel.rank(&self.charter, version, &metrics?, sites)
     }
 
-    fn may_delete(&self, from: u64, before: u64, format: Format) -> bool {
+    fn may_delete(&self, from: u64, before: u64) -> bool {
         let Some(rule) = self.retention.as_ref().filter(|_| from < before) else { return false };
         let later = self.models.range(before..).take(rule.last as usize).count();
         rule.finished_at.is_none_or(|last| self.quorum.is_none() && last == self.newest().0)
             && later as u64 == rule.last
-            && !self.models.range(from..before).any(|(&version, _)| rule.keeps_for_good(version, format))
+            && !self.models.range(from..before).any(|(&version, _)| rule.keeps_for_good(version))
             && (rule.last == 0 || self.at_target.range(from..before).next().is_none())
-            && (format.is_8() || rule.finished_at.is_some() || !self.is_retention_suspended)
+            && (rule.finished_at.is_some() || !self.is_retention_suspended)
     }
 
     fn convict(
@@ -362,14 +331,14 @@ impl Study {
         Ok(())
     }
 
-    fn amend(&mut self, settings: &Settings, format: Format) -> Result<(), Flaw> {
+    fn amend(&mut self, settings: &Settings) -> Result<(), Flaw> {
         settings.check_amendment(&self.first_settings, &self.charter).map_err(Flaw::InvalidStudy)?;
         let was_finished = self.quorum.replace(settings.quorum).is_none();
         let has_run_out = self.patience.has_run_out(&self.charter);
-        if was_finished || (has_run_out && !format.is_8()) {
+        if was_finished || (has_run_out) {
             self.patience = Patience::default();
         }
-        self.is_amended_late = has_run_out && self.open.is_some();
+
         self.last_quorum = settings.quorum;
         self.retries.amend(&settings.trainer_settings);
         Ok(())
@@ -412,21 +381,16 @@ impl Study {
         self.models.insert(version, hash);
         self.retries.restore(version, from_version);
         self.panel.go_back(version, from_version);
-        self.old_ranking.go_back_to(from_version);
+
         self.patience = Patience::default();
         Ok(())
     }
 
-    fn waive(
-        &mut self,
-        waiver: &Signed<RetryWaiver>,
-        root_key: &PublicKey,
-        format: Format,
-    ) -> Result<(), Flaw> {
+    fn waive(&mut self, waiver: &Signed<RetryWaiver>, root_key: &PublicKey) -> Result<(), Flaw> {
         let (newest, _) = self.newest();
         let waiver = waiver.verify(root_key).or(Err(Flaw::ForgedWaiver))?;
         ensure((waiver.study, waiver.version) == (self.digest, newest), Flaw::ForgedWaiver)?;
-        self.retries.exempt(&waiver.sites, &self.charter, format);
+        self.retries.exempt(&waiver.sites, &self.charter);
         if waiver.is_for_the_same_sites() {
             self.retries.allow_the_same_sites();
         }
@@ -496,9 +460,9 @@ impl Study {
         Ok(quorum)
     }
 
-    fn epsilon_spent(&self, format: Format) -> Option<f64> {
+    fn epsilon_spent(&self) -> Option<f64> {
         let (newest, _) = self.newest();
-        if newest != step_of(newest) && !format.is_8() {
+        if newest != step_of(newest) {
             return self.charter.privacy.map(|terms| terms.epsilon);
         }
         let most_uploads = || self.uploads.values().copied().max().unwrap_or(0);
@@ -516,7 +480,7 @@ impl Study {
     /// Returns the number of acceptances that stood.
     pub fn close_round(&mut self) -> u64 {
         let Some(round) = self.open.take() else { return 0 };
-        self.is_amended_late = false;
+
         let standing = round.standing().len() as u64;
         round.standing().iter().for_each(|site| *self.uploads.entry(site.clone()).or_default() += 1);
         standing
@@ -557,8 +521,7 @@ impl TryFrom<old::Study> for Study {
             at_target: BTreeSet::new(),
             patience: Patience::default(),
             panel: Panel::default(),
-            old_ranking: OldRanking::default(),
-            is_amended_late: false,
+
             // The old releases had no patience, and a study goes on without an amendment only after that has run out.
             last_quorum: 0,
             inquests: inquests.into(),

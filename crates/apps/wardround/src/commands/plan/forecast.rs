@@ -8,7 +8,7 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use serde::Serialize;
 use wardround_ledger::{AtWork, ClosingRule, Tally};
-use wardround_protocol::release::Format;
+
 use wardround_protocol::{Work, wanted_holders};
 use wardround_secagg::{Ring, chance_of_too_few_holders, threshold};
 
@@ -106,8 +106,7 @@ impl Forecast {
 
 impl<'a> Model<'a> {
     fn new(args: &'a Args, sizes: &Sizes) -> Self {
-        let (colluders, holders) =
-            (args.colluders(), wanted_holders(args.invite, args.colluders(), Format::NEWEST));
+        let (colluders, holders) = (args.colluders(), wanted_holders(args.invite, args.colluders()));
         let model_bytes = args.model_bytes() as f64;
         let ring = Ring::for_cohort(args.invite, args.quorum, colluders);
         Self {

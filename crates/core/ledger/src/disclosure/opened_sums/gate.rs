@@ -71,7 +71,7 @@ impl OpenedSums {
             return Err(Forbidden);
         }
         if !self.rule(outlook, charter, roster).allows(sites) {
-            *self.refused =
+            self.refused =
                 Some(RefusedSum { idle, clipped: training.clipped, other_work: Some(other_work.clone()) });
             return Err(Forbidden);
         }
@@ -80,7 +80,7 @@ impl OpenedSums {
         let is_zero = idle as usize >= weights.values().filter(|&&weight| weight > 0).count();
         let idle = if is_zero { sites.len() as u32 } else { idle };
         self.note_opened(sites, weights, clipping, roster);
-        *self.refused = None;
+        self.refused = None;
         let era = self.newest_era();
         let is_even = |index| {
             era.terms.may_train_otherwise(index, training) && !era.terms.may_be_rescaled(index, training)
@@ -104,7 +104,7 @@ impl OpenedSums {
         };
         let counts = Vec::from_iter(era.terms.sums.iter_mut().map(count));
         let step = StepKind::of(&counts, era.opened.iter().map(|sites| sites.len()), charter);
-        *self.last_step = step;
+        self.last_step = step;
         let frees_the_cap = self.next_origin().weight_cap != cap;
         let have_mattered =
             charter.has_exact_updates() && counts.len() > 1 && counts.iter().any(|&it| it > 0)
@@ -143,7 +143,7 @@ impl OpenedSums {
     /// allow for them, or the leader would choose the same sites for ever.
     pub fn expect_idle(&mut self, idle: u32, charter: &Charter, roster: &Roster) {
         if self.protected_sites(charter, roster).is_some() {
-            *self.refused = Some(RefusedSum { idle, clipped: None, other_work: None });
+            self.refused = Some(RefusedSum { idle, clipped: None, other_work: None });
         }
     }
 }

@@ -8,7 +8,6 @@
 //! No sum is forgotten. Every reader can work out a saved sum from the versions. The nodes have seen an aborted one, and
 //! so has an operator's `--validate` command.
 
-mod format_8;
 mod gate;
 mod rule;
 mod weights;
@@ -18,7 +17,6 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Name, Time};
 use wardround_plan::{Clipping, Forecast};
-use wardround_protocol::release::Format;
 use wardround_protocol::{Charter, OpenedSum, OpenedTerms, RetryWaiver, StepKind, capped};
 use wardround_secagg::retry::SiteSet;
 
@@ -28,7 +26,6 @@ pub(crate) use self::rule::Outlook;
 use self::weights::Weights;
 use crate::Roster;
 use crate::disclosure::runs::Runs;
-use crate::format::format_8::Since9;
 use crate::format::import;
 
 /// The retry rule's record of the sums that were opened. It lasts as long as its study, and holds one bit for each
@@ -41,15 +38,15 @@ pub(crate) struct OpenedSums {
     weights: Weights,
     restored_at: Option<Time>,
     /// The clipping that the study learned for its last era, which may have no opened sum to take it from.
-    last_learned: Since9<Clipping>,
+    last_learned: Clipping,
     /// The last sum, if it was kept closed.
-    refused: Since9<Option<RefusedSum>>,
+    refused: Option<RefusedSum>,
     /// What a version from the last opened sum would mean.
-    last_step: Since9<StepKind>,
+    last_step: StepKind,
     /// By their indices, the versions whose origin is another than that of the version before them.
-    origins: Since9<BTreeMap<usize, Origin>>,
+    origins: BTreeMap<usize, Origin>,
     /// Another study that [had the newest model first](crate::studies::kept_apart), so that no sum may be opened on it.
-    pub model_taken_by: Since9<Option<Name>>,
+    pub model_taken_by: Option<Name>,
 }
 
 /// The sum that made a version. It is the last of the era before only until that step is repeated.
@@ -75,11 +72,11 @@ struct Era {
     weight_cap: Option<u32>,
     /// How many of the sums were those of scoring rounds, which have metrics and no updates.
     scorings: u32,
-    terms: Since9<OpenedTerms>,
+    terms: OpenedTerms,
     /// Its saved step was zero, so any later sum on its model belongs to the next era.
-    is_still: Since9<bool>,
+    is_still: bool,
     /// How many sums had been opened when its model was last scored, if none of them had updates. They bind no training round.
-    scored: Since9<u32>,
+    scored: u32,
 }
 
 impl OpenedSums {
@@ -89,11 +86,11 @@ impl OpenedSums {
             eras: Runs::from_iter([Era::default()]),
             weights: Weights::default(),
             restored_at: None,
-            last_learned: Since9::default(),
-            refused: Since9::default(),
-            last_step: Since9::default(),
-            origins: Since9::default(),
-            model_taken_by: Since9::default(),
+            last_learned: Default::default(),
+            refused: Default::default(),
+            last_step: Default::default(),
+            origins: Default::default(),
+            model_taken_by: Default::default(),
         }
     }
 
@@ -136,14 +133,14 @@ impl OpenedSums {
 
     /// Takes the forecast that the saved round has learned, and returns the one with which to go on. They differ only
     /// after a restore, when the next era already has opened sums.
-    pub fn note_saved(&mut self, mut learned: Forecast, format: Format) -> Forecast {
+    pub fn note_saved(&mut self, mut learned: Forecast) -> Forecast {
         self.newest_era().terms.leave();
-        let (origin, next) = if *self.last_step == StepKind::Postponed {
+        let (origin, next) = if self.last_step == StepKind::Postponed {
             (self.origin(), self.newest())
         } else {
             (self.next_origin(), self.end_era(learned.plan.clipping))
         };
-        self.add_version(next, origin, format);
+        self.add_version(next, origin);
         if let Some(earlier) = self.eras[next].clipping {
             learned.plan.clipping = learned.plan.clipping.retracing(earlier);
         }
@@ -152,59 +149,49 @@ impl OpenedSums {
 
     /// Returns the era of the version that has been saved.
     fn end_era(&mut self, learned: Clipping) -> usize {
-        let is_still = *self.last_step == StepKind::Still;
+        let is_still = self.last_step == StepKind::Still;
         let era = self.newest_era();
         // A waiver is for one pass through this step. A restore that leads back to it needs another.
         era.exempt = SiteSet::default();
         era.outdate();
-        *era.is_still = is_still;
+        era.is_still = is_still;
         era.terms.saved = era.terms.sums.len() as u32;
         self.eras.join_with_previous(self.newest());
         let next = self.newest() + 1;
         if next == self.eras.len() {
             self.eras.push(Era::default());
-            *self.last_learned = learned;
+            self.last_learned = learned;
         }
         self.past_still_steps(next)
     }
 
     /// Returns the forecast with which to go on from the version at this index of the study's list.
-    pub fn note_restored(&mut self, index: usize, format: Format) -> Forecast {
-        if !format.is_8() {
-            self.newest_era().terms.leave();
-        }
-        self.add_version(self.past_still_steps(self.era_number(index)), self.origin_of(index), format);
-        let learned = if format.is_8() { Clipping::default() } else { *self.last_learned };
+    pub fn note_restored(&mut self, index: usize) -> Forecast {
+        self.newest_era().terms.leave();
+        self.add_version(self.past_still_steps(self.era_number(index)), self.origin_of(index));
+        let learned = self.last_learned;
         Forecast::with_clipping(self.eras[self.newest()].clipping.unwrap_or(learned))
     }
 
     /// A scoring round has ended. A training round's figures could be subtracted from its own, but those are then
     /// [hidden](crate::studies::figures_apart), so that round need not wait.
-    pub fn note_scored(&mut self, format: Format) {
+    pub fn note_scored(&mut self) {
         let era = self.newest_era();
-        if !format.is_8() && era.scorings as usize == era.opened.len() {
-            *era.scored = era.scorings;
+        if era.scorings as usize == era.opened.len() {
+            era.scored = era.scorings;
         }
     }
 
     /// The newest model has been listed again, under a new number.
-    pub fn note_renumbered(&mut self, format: Format) {
-        self.add_version(self.newest(), self.origin(), format);
+    pub fn note_renumbered(&mut self) {
+        self.add_version(self.newest(), self.origin());
     }
 
     /// Takes the root's waiver for the newest version. Returns the time of the restore from a backup, if it ends one.
-    pub fn waive(
-        &mut self,
-        waiver: &RetryWaiver,
-        charter: &Charter,
-        roster: &Roster,
-        format: Format,
-    ) -> Option<Time> {
+    pub fn waive(&mut self, waiver: &RetryWaiver, charter: &Charter, roster: &Roster) -> Option<Time> {
         let (newest, last) = (self.newest(), self.eras.len() - 1);
         // No step was taken from a model that was only scored, so the restore has not undone one, and the waiver ends before it.
-        let is_beyond = last > newest
-            && !format.is_8()
-            && self.eras[last].scorings as usize == self.eras[last].opened.len();
+        let is_beyond = last > newest && self.eras[last].scorings as usize == self.eras[last].opened.len();
         let unchanged = is_beyond.then(|| self.eras[last].exempt.clone());
         // Later eras have opened sums only after a restore. A site that is gone would block each of them in turn.
         for era in self.eras.tail_mut(newest).filter(|it| !it.opened.is_empty()) {
@@ -258,7 +245,7 @@ impl OpenedSums {
 
     /// Whether the version at this index is in the newest era, and that has sums which bind no training round.
     pub fn was_scored_in_newest_era(&self, index: usize) -> bool {
-        self.is_in_newest_era(index) && *self.era_of(index).scored > 0
+        self.is_in_newest_era(index) && self.era_of(index).scored > 0
     }
 
     /// The era of the version at this index of the study's list.
@@ -267,7 +254,7 @@ impl OpenedSums {
     }
 
     fn past_still_steps(&self, era: usize) -> usize {
-        (era..self.eras.len()).find(|&era| !*self.eras[era].is_still).expect("the last era has no saved step")
+        (era..self.eras.len()).find(|&era| !self.eras[era].is_still).expect("the last era has no saved step")
     }
 
     fn newest(&self) -> usize {
@@ -313,13 +300,11 @@ impl OpenedSums {
         self.era_number(index).checked_sub(1).map(|before| self.eras[before].last_sum()).unwrap_or_default()
     }
 
-    fn add_version(&mut self, era: usize, origin: Origin, format: Format) {
-        if !format.is_8() {
-            *self.weights.has_tried_return &= origin.weight_cap == self.origin().weight_cap;
-            self.note_origin(self.setbacks.len(), origin);
-        }
-        *self.refused = None;
-        *self.weights.sitting_out = SiteSet::default();
+    fn add_version(&mut self, era: usize, origin: Origin) {
+        self.weights.has_tried_return &= origin.weight_cap == self.origin().weight_cap;
+        self.note_origin(self.setbacks.len(), origin);
+        self.refused = None;
+        self.weights.sitting_out = SiteSet::default();
         self.setbacks.push(self.setbacks.len().wrapping_sub(era));
     }
 
@@ -366,9 +351,9 @@ impl From<import::OpenedSums> for OpenedSums {
             weights,
             weight_cap: None,
             scorings: 0,
-            terms: Since9::default(),
-            is_still: Since9::default(),
-            scored: Since9::default(),
+            terms: Default::default(),
+            is_still: Default::default(),
+            scored: Default::default(),
         };
         let setbacks =
             lineage.into_iter().enumerate().map(|(index, era)| index.wrapping_sub(era as usize)).collect();
@@ -391,7 +376,7 @@ mod tests {
                 early_size = codec::encode(&sums).len();
             }
             sums.newest_era().opened.push((0..10).filter(|&site| (step, site) != (700, 3)).collect());
-            sums.note_saved(Forecast::default(), Format::NEWEST);
+            sums.note_saved(Forecast::default());
         }
         assert_eq!(codec::encode(&sums).len(), early_size);
         assert!(early_size < 106, "{early_size} bytes");

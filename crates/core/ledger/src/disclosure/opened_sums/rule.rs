@@ -38,7 +38,7 @@ impl OpenedSums {
     ) -> impl Iterator<Item = Rule<&'a Name>> {
         let first = self.past_still_steps(self.era_number(index));
         let outlook = Outlook { training, ..Outlook::default() };
-        let eras = self.eras.distinct(first..first.saturating_add(steps)).filter(|era| !*era.is_still);
+        let eras = self.eras.distinct(first..first.saturating_add(steps)).filter(|era| !era.is_still);
         eras.map(move |era| {
             self.weigh(era, era.rule_for_sets(outlook.is_scoring, charter, roster), outlook, charter, roster)
         })
@@ -123,7 +123,7 @@ impl OpenedSums {
         let next_weight = |site| weight_in(weights, site).or_else(|| self.weights.dealt.get(&site).copied());
         let weights: BTreeMap<_, _> =
             roster.sites().filter_map(|(name, site)| Some((name, next_weight(site.number)?))).collect();
-        let history = (&*self.weights.history, |site| Some(roster.get(site)?.number));
+        let history = (&self.weights.history, |site| Some(roster.get(site)?.number));
         let next = NextSum {
             weights,
             cap: self.weight_cap_in(era),
@@ -144,7 +144,7 @@ impl Era {
         charter: &Charter,
         roster: &'a Roster,
     ) -> Rule<&'a Name> {
-        let first = if is_scoring { 0 } else { *self.scored as usize };
+        let first = if is_scoring { 0 } else { self.scored as usize };
         if self.opened.len() == first {
             return Rule::new([], BTreeSet::new());
         }

@@ -14,7 +14,6 @@ use wardround_secagg::retry::{SiteSet, WeightHistory};
 use super::{Era, OpenedSums, ReviewedSum};
 use crate::Roster;
 use crate::alliance::audit::Audit;
-use crate::format::format_8::Since9;
 
 /// What a study remembers of its sites' weights. Sites go by their enrolment numbers.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -28,23 +27,23 @@ pub(super) struct Weights {
     /// What each site declared for the last opened sum that had it. Only format 8 reads this.
     pub opened: BTreeMap<u32, u32>,
     /// What each site declared for every opened sum.
-    pub history: Since9<WeightHistory>,
+    pub history: WeightHistory,
     /// The hash of each site's key, cut short, if the study blurs.
-    keys: Since9<BTreeMap<u32, [u8; 8]>>,
+    keys: BTreeMap<u32, [u8; 8]>,
     /// How often the cap has risen.
-    rises: Since9<u32>,
+    rises: u32,
     /// How many versions the study had when the cap last fell.
-    fell_at: Since9<usize>,
+    fell_at: usize,
     /// How many versions the study had when a fall was last taken back.
-    fall_undone_at: Since9<Option<usize>>,
+    fall_undone_at: Option<usize>,
     /// The last fall that was taken back had been made for a cohort, before its sites had delivered.
-    doubts_cohorts: Since9<bool>,
+    doubts_cohorts: bool,
     /// The sites whose coming or going has had the cap fall in vain again. They are not invited until the next version.
-    pub sitting_out: Since9<SiteSet>,
+    pub sitting_out: SiteSet,
     /// The cohort, or the sites that had delivered, for which the cap last fell.
-    fell_for: Since9<SiteSet>,
+    fell_for: SiteSet,
     /// An earlier cap has been brought back for a cohort, and no version has been saved under it since.
-    pub has_tried_return: Since9<bool>,
+    pub has_tried_return: bool,
 }
 
 impl Weights {
@@ -96,17 +95,16 @@ impl OpenedSums {
 
     /// Lowers the cap for these `sites`. It must have passed [`Self::check_cap`].
     pub fn lower_cap(&mut self, cap: u32, sites: SiteSet) {
-        *self.weights.fell_for = sites;
+        self.weights.fell_for = sites;
         self.newest_era().weight_cap = Some(cap);
         self.weights.cap = Some(capped(cap, self.weights.cap));
-        *self.weights.fell_at = self.setbacks.len();
+        self.weights.fell_at = self.setbacks.len();
     }
 
     /// Raises the cap to what a cohort with these declared weights needs, if that is safe and due. Returns whether it did.
     pub fn raise_cap(&mut self, weights: &[u32], charter: &Charter) -> bool {
         let Some((cap, before)) = self.weights.cap.zip(self.newest().checked_sub(1)) else { return false };
-        let is_due =
-            self.setbacks.len() - *self.weights.fell_at >= 2usize.saturating_pow(*self.weights.rises);
+        let is_due = self.setbacks.len() - self.weights.fell_at >= 2usize.saturating_pow(self.weights.rises);
         // Versions over the very same sites would differ by nothing but the change of the cap.
         let is_free = self.eras[self.newest()].opened.is_empty() && !charter.keeps_its_sites();
         let Some(&OpenedSum::Recorded { idle: Some(idle), .. }) = self.eras[before].terms.sums.last() else {
@@ -115,7 +113,7 @@ impl OpenedSums {
         let rises = is_due && is_free && charter.may_raise_cap(cap, weights, idle);
         if rises {
             self.weights.cap = charter.needed_cap(None, weights.iter().copied());
-            *self.weights.rises += 1;
+            self.weights.rises += 1;
         }
         rises
     }
@@ -127,16 +125,16 @@ impl OpenedSums {
         // A study that keeps its sites may not count all of a cohort, and could not lower the cap again by itself.
         let is_free = self.eras[self.newest()].opened.is_empty()
             && !charter.keeps_its_sites()
-            && !*self.weights.has_tried_return;
+            && !self.weights.has_tried_return;
         let earlier = self.cap_before_an_absence(weights, None, charter);
         let Some(earlier) = earlier.filter(|&cap| is_free && cap != self.weights.cap) else { return false };
-        (self.weights.cap, *self.weights.has_tried_return) = (earlier, true);
+        (self.weights.cap, self.weights.has_tried_return) = (earlier, true);
         true
     }
 
     /// Whether a lopsided cohort lowers the cap. Once that has been in vain, only the sites that deliver do.
     pub fn lowers_cap_for_cohorts(&self) -> bool {
-        !*self.weights.doubts_cohorts
+        !self.weights.doubts_cohorts
     }
 
     /// Goes back to the cap of the last version, if the sites that have delivered do not need another, and the change would
@@ -151,15 +149,15 @@ impl OpenedSums {
         let (then, now, versions) = (self.origin().weight_cap, self.weight_cap(), self.setbacks.len());
         let weights = Vec::from_iter(counted.values().copied());
         let era = &self.eras[self.newest()];
-        if era.opened.len() > *era.scored as usize {
+        if era.opened.len() > era.scored as usize {
             return self.restore_cap_beside_opened_sums(then, sum, charter, roster);
         }
         let due = self
             .cap_before_an_absence(&weights, Some(idle), charter)
             .or_else(|| charter.should_keep_cap(then, now, &weights, idle).then_some(then));
         let Some(due) = due.filter(|&due| due != now) else { return false };
-        let has_fallen = capped(u32::MAX, now) < capped(u32::MAX, due) && *self.weights.fell_at == versions;
-        if has_fallen && *self.weights.fall_undone_at == Some(versions) {
+        let has_fallen = capped(u32::MAX, now) < capped(u32::MAX, due) && self.weights.fell_at == versions;
+        if has_fallen && self.weights.fall_undone_at == Some(versions) {
             let swinging = self.sites_that_swing_the_cap(counted);
             if swinging.is_empty() {
                 return false;
@@ -168,13 +166,13 @@ impl OpenedSums {
         }
         (self.weights.cap, self.newest_era().weight_cap) = (due, due);
         if due == then {
-            *self.weights.fell_at = versions;
+            self.weights.fell_at = versions;
         }
         if has_fallen {
-            *self.weights.fall_undone_at = Some(versions);
+            self.weights.fall_undone_at = Some(versions);
             // A fall during such doubt was for a site that did deliver. Its next cohort must be believed, or it would
             // never be counted.
-            *self.weights.doubts_cohorts = !*self.weights.doubts_cohorts;
+            self.weights.doubts_cohorts = !self.weights.doubts_cohorts;
         }
         true
     }
@@ -204,7 +202,7 @@ impl OpenedSums {
         let (now, versions) = (self.weight_cap(), self.setbacks.len());
         let weights = Vec::from_iter(sum.weights.values().copied());
         let (sites, era) = (SiteSet::from_iter(sum.weights.keys().copied()), &self.eras[self.newest()]);
-        if *self.weights.fall_undone_at == Some(versions) && self.is_waived_for_all(charter, roster)
+        if self.weights.fall_undone_at == Some(versions) && self.is_waived_for_all(charter, roster)
             || (0..era.opened.len()).any(|sum| era.opened[sum] == sites && era.has_updates(sum))
             || !charter.should_keep_cap(then, now, &weights, sum.idle)
         {
@@ -217,8 +215,8 @@ impl OpenedSums {
             self.newest_era().weight_cap = now;
             return false;
         }
-        (self.weights.cap, *self.weights.fell_at) = (then, versions);
-        *self.weights.fall_undone_at = Some(versions);
+        (self.weights.cap, self.weights.fell_at) = (then, versions);
+        self.weights.fall_undone_at = Some(versions);
         true
     }
 

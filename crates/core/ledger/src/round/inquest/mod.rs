@@ -15,7 +15,6 @@ use wardround_protocol::{Charter, Conviction, Event};
 pub use self::examine::Examination;
 use self::record::Record;
 use crate::alliance::audit::Audit;
-use crate::format::format_8::Since9;
 use crate::{Finding, Inquiry, Outcome, Roster, Round};
 
 /// For how many versions a site's first suspension lasts if it never replies, as when it has lost its state. Each further
@@ -37,7 +36,7 @@ pub(crate) struct Inquests {
     served: BTreeMap<Name, u32>,
     /// For each site, the first inquest into a wrap in which it signed only its edges. It owes that one no answer. The next
     /// rounds have words that cannot wrap, so a cheat that goes on is named in its second round.
-    pardons: Since9<BTreeMap<Name, u64>>,
+    pardons: BTreeMap<Name, u64>,
 }
 
 impl Inquests {
@@ -179,10 +178,8 @@ impl Inquests {
                     audit.record(Event::Excused { round, site });
                 }
             }
-            if !audit.format.is_8() {
-                for site in record.debtors().filter(|site| record.has_lost_update(site)) {
-                    self.pardons.entry(site.clone()).or_insert(round);
-                }
+            for site in record.debtors().filter(|site| record.has_lost_update(site)) {
+                self.pardons.entry(site.clone()).or_insert(round);
             }
             self.disputes += u64::from(record.settle(|site| self.pardons.get(site) == Some(&round), audit));
             let is_awaited = record.debtors().next().is_some();

@@ -8,7 +8,7 @@ use wardround_protocol::{Conviction, DealtShare, Offence, Refusal, Released, Sea
 use wardround_secagg::{ByRingIndex, Dealer, HolderIndex, Pass, RingIndex, Secret, Share, Side};
 
 use super::Sealed;
-use crate::round::setup::Checks;
+
 use crate::round::{Dealt, require};
 use crate::{CohortShares, ShareCheck};
 
@@ -85,15 +85,15 @@ impl Sealed {
         holder: &Signed<Membership>,
         holder_index: HolderIndex,
         release: Released,
-        checks: Checks,
+        shares: ShareCheck,
     ) -> Result<Option<Conviction>, Refusal> {
         let dealt = &self.intake.dealt;
-        require(checks.is_verified || release.is_signed_by(&holder.body.key), Refusal::BadSignature)?;
+        require(release.is_signed_by(&holder.body.key), Refusal::BadSignature)?;
         let body = release.read().ok_or(Refusal::WrongContext)?;
         let expected = (dealt.context.study, dealt.context_digest, holder_index);
         require((body.study, body.context, body.holder_index) == expected, Refusal::WrongContext)?;
         require(body.shares.len() == dealt.cohort.members.len(), Refusal::Malformed)?;
-        let (forged, first_forged) = match checks.shares {
+        let (forged, first_forged) = match shares {
             ShareCheck::Genuine => (Vec::new(), None),
             ShareCheck::Forged { ring_indices, first } => (ring_indices, Some(first)),
             _ => return Err(Refusal::Malformed),

@@ -3,8 +3,8 @@
 use wardround_identity::{Membership, Name, Signed};
 use wardround_protocol::{Charter, Conviction, Deal, Member, Offence, Refusal};
 
+use super::Setup;
 use super::verified::body_of;
-use super::{Checks, Setup};
 use crate::alliance::audit::Audit;
 use crate::outcome::require;
 use crate::{Outcome, Roster, ShareCheck, ShareFile, SharePlace, ShareTable};
@@ -21,7 +21,7 @@ impl Setup {
         &mut self,
         sender: &Signed<Membership>,
         mut deal: Deal,
-        Checks { shares, is_verified }: Checks,
+        shares: ShareCheck,
         charter: &Charter,
         roster: &mut Roster,
         audit: &mut Audit,
@@ -37,16 +37,16 @@ impl Setup {
         let logged = (shares == ShareCheck::InLog)
             .then(|| ShareTable::take_from(&mut deal, &holders.committee, holders.threshold))
             .flatten();
-        let dealing = body_of(&deal.dealing, &sender.body.key, is_verified)?;
+        let dealing = body_of(&deal.dealing, &sender.body.key)?;
         require(dealing.is_by(&sender.body), Refusal::WrongSender)?;
         require(
             dealing.study == charter.digest() && dealing.committee == holders.digest,
             Refusal::WrongContext,
         )?;
-        let only_scores = charter.may_only_score(site) && !audit.format.is_8();
+        let only_scores = charter.may_only_score(site);
         let well_formed = (u32::from(!only_scores)..=charter.max_weight).contains(&dealing.weight)
             && dealing.noise.is_some() == charter.privacy.is_some()
-            && (is_verified || dealing.mask_key.is_valid());
+            && dealing.mask_key.is_valid();
         require(well_formed, Refusal::Malformed)?;
         let (place, storing_nodes) = match shares {
             ShareCheck::Stored { place, storing_nodes } => (place, storing_nodes),
@@ -55,7 +55,7 @@ impl Setup {
         };
         // Sites refuse a cohort in which a key occurs twice, so a copied key would let one site stall the study.
         require(!mask_keys.contains(&dealing.mask_key), Refusal::Duplicate)?;
-        if !(is_verified || dealing.owns_mask_key()) {
+        if !dealing.owns_mask_key() {
             let (round, offence) = (dealing.round, Offence::UnownedKey(deal.dealing.into()));
             roster.convict(Conviction { round, membership: sender.clone(), offence }, audit);
             return Err(Refusal::Convicted);

@@ -22,16 +22,15 @@ impl Setup {
         sender: &Signed<Membership>,
         keys: Signed<Keys>,
         study: Digest,
-        is_verified: bool,
     ) -> Result<Outcome, Refusal> {
         let site = &sender.body.name;
         require(keys.body.site == *site, Refusal::WrongSender)?;
         if let Some(before) = self.keys.get(site) {
             return require(before.keys == keys, Refusal::Duplicate).map(|()| Outcome::Done);
         }
-        let body = body_of(&keys, &sender.body.key, is_verified)?;
+        let body = body_of(&keys, &sender.body.key)?;
         require(body.study == study, Refusal::WrongContext)?;
-        require(is_verified || body.share_key.is_valid(), Refusal::Malformed)?;
+        require(body.share_key.is_valid(), Refusal::Malformed)?;
         self.keys.insert(site.clone(), Holder { membership: sender.clone(), keys });
         Ok(Outcome::Done)
     }

@@ -15,8 +15,8 @@ use wardround_identity::{Digest, Membership, Name};
 use wardround_protocol::{Committee, Holder, Member, Refusal, Stage};
 use wardround_secagg::{HolderIndex, MaskKey};
 
-pub use self::verified::verified_key;
-pub(crate) use self::verified::{Checks, body_of};
+pub(crate) use self::verified::body_of;
+pub use self::verified::is_signed_by;
 use crate::command::share_files::{LoggedShareFiles, SharePlace, StoredShareFiles};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -13,7 +13,6 @@ use wardround_protocol::{AbortReason, Aborts, WithdrawalCause};
 
 use super::contested::Contested;
 use crate::Round;
-use crate::format::format_8::Since9;
 
 /// One failure may be chance.
 pub(crate) const MISSES_OF_A_FAILING_SITE: u32 = 2;
@@ -42,7 +41,7 @@ pub(crate) struct Attempts {
     pub held_by_bound: u32,
     pub(super) contested: Option<Contested>,
     /// For each site, how many rounds of the whole study failed for want of its shares. No decision depends on it.
-    withheld: Since9<BTreeMap<Name, u32>>,
+    withheld: BTreeMap<Name, u32>,
 }
 
 impl Attempts {

@@ -14,7 +14,6 @@ use wardround_protocol::{Charter, Standing};
 
 use self::rejected_sums::RejectedSums;
 use crate::alliance::audit::Audit;
-use crate::format::format_8::Since9;
 use crate::format::import;
 use crate::round::inquest::Inquests;
 
@@ -32,7 +31,7 @@ pub struct Suspicions {
     inquests: Inquests,
     rejected_sums: RejectedSums,
     /// When a sum was last spoiled, or else when format 9 began. Without it, no suspicion ends with time.
-    last_spoiled_at: Since9<Option<Time>>,
+    last_spoiled_at: Option<Time>,
 }
 
 impl Suspicions {
@@ -84,8 +83,8 @@ impl Suspicions {
 
     /// Starts the time for which sites are suspects. A study with noise has no such time, since each spoiled round spends budget.
     pub(crate) fn restart_clock(&mut self, charter: &Charter, audit: &Audit) {
-        if charter.privacy.is_none() && !audit.format.is_8() {
-            *self.last_spoiled_at = Some(audit.at);
+        if charter.privacy.is_none() {
+            self.last_spoiled_at = Some(audit.at);
         }
     }
 

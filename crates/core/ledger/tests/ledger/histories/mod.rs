@@ -42,7 +42,7 @@ const USUAL_UPDATE: f32 = 1e-4;
 
 #[test]
 fn no_history_lets_a_reader_solve_for_a_site_that_no_waiver_names() {
-    attack_all(count_or(60), |seed| History::play(seed, false));
+    attack_all(count_or(60), History::play);
 }
 
 #[test]
@@ -56,14 +56,14 @@ fn nor_does_one_in_which_waived_sites_repeat_their_sum_under_another_rate() {
 }
 
 fn with_a_falling_rate(seed: u64) -> History {
-    let history = History::new(seed, false, |charter, _| charter.limits.clip_norm = ClipNorm::Fixed(0.01));
+    let history = History::new(seed, |charter, _| charter.limits.clip_norm = ClipNorm::Fixed(0.01));
     History { rate_after_going_back: 0.5, ..history }.played()
 }
 
 /// It comes back to a lost sum after two restores, when another site is the idle one.
 #[test]
 fn nor_does_the_one_history_of_ten_thousand_that_once_did() {
-    assert_eq!(History::play(6344, false).leak, None);
+    assert_eq!(History::play(6344).leak, None);
 }
 
 fn attack_all(count: u64, play: impl Fn(u64) -> History + Send + Sync) {
@@ -97,44 +97,19 @@ fn attack_all(count: u64, play: impl Fn(u64) -> History + Send + Sync) {
 }
 
 #[test]
-fn the_same_attack_isolates_sites_under_the_rules_of_format_8() {
-    assert!((0..200).into_par_iter().any(|seed| History::play(seed, true).leak.is_some()));
-}
-
-#[test]
 fn no_order_of_an_operators_acts_breaks_a_promise() {
-    let broken = broken_promises(count_or(120), Rules::Newest);
+    let broken = broken_promises(count_or(120));
     assert!(broken.is_empty(), "{broken:#?}");
 }
 
 #[test]
 fn the_log_verifies_where_a_scoring_rounds_set_is_opened_again_after_a_training_round() {
-    for (seed, rules) in [(1382, Rules::Newest), (1132, Rules::Upgraded)] {
-        assert_eq!(History::operated(seed, rules).get(&Promise::LogVerifies), None);
-    }
+    assert_eq!(History::operated(1382).get(&Promise::LogVerifies), None);
 }
 
 #[test]
 fn the_absence_of_a_shown_site_leaves_the_sites_of_a_pooled_figure_the_same() {
-    assert_eq!(History::operated(1271, Rules::Newest), BTreeMap::new());
-}
-
-/// The other promises may have been broken before the upgrade.
-#[test]
-fn a_study_goes_on_and_its_log_verifies_whenever_it_is_upgraded() {
-    let mut broken = broken_promises(count_or(45), Rules::Upgraded);
-    broken.retain(|promise, _| {
-        [Promise::NoPanic, Promise::GoesOn, Promise::LogVerifies, Promise::Chain].contains(promise)
-    });
-    assert!(broken.is_empty(), "{broken:#?}");
-}
-
-#[test]
-fn the_same_acts_find_the_bugs_of_format_8() {
-    let broken = broken_promises(90, Rules::Format8);
-    println!("{broken:#?}");
-    let missed = Promise::BROKEN_IN_FORMAT_8.iter().filter(|promise| !broken.contains_key(promise));
-    assert_eq!(Vec::from_iter(missed), [&Promise::Chain; 0]);
+    assert_eq!(History::operated(1271), BTreeMap::new());
 }
 
 fn count_or(usual: u64) -> u64 {
@@ -142,10 +117,10 @@ fn count_or(usual: u64) -> u64 {
 }
 
 /// For each broken promise, how many histories broke it and what the first of them saw.
-fn broken_promises(count: u64, rules: Rules) -> BTreeMap<Promise, (usize, String)> {
+fn broken_promises(count: u64) -> BTreeMap<Promise, (usize, String)> {
     let seeds = operator::traced_seed().map_or(0..count, |seed| seed..seed + 1);
     let panicked = |_| [(Promise::NoPanic, "see above".into())].into();
-    let play = |seed| (seed, catch_unwind(|| History::operated(seed, rules)).unwrap_or_else(panicked));
+    let play = |seed| (seed, catch_unwind(|| History::operated(seed)).unwrap_or_else(panicked));
     let found: Vec<_> = seeds.into_par_iter().map(play).collect();
     let mut broken = BTreeMap::new();
     for (seed, of_one_history) in found {
@@ -154,15 +129,6 @@ fn broken_promises(count: u64, rules: Rules) -> BTreeMap<Promise, (usize, String
         }
     }
     broken
-}
-
-/// The format whose rules a history's ledger follows.
-#[derive(Clone, Copy, PartialEq)]
-enum Rules {
-    Format8,
-    /// Format 8 at first, and the newest from some entry on.
-    Upgraded,
-    Newest,
 }
 
 struct History {
@@ -196,8 +162,8 @@ struct History {
 }
 
 impl History {
-    fn play(seed: u64, in_format_8: bool) -> Self {
-        Self::new(seed, in_format_8, |_, _| {}).played()
+    fn play(seed: u64) -> Self {
+        Self::new(seed, |_, _| {}).played()
     }
 
     fn played(mut self) -> Self {
@@ -211,7 +177,7 @@ impl History {
     }
 
     /// `edit` also takes the number of sites.
-    fn new(seed: u64, in_format_8: bool, edit: impl FnOnce(&mut Charter, usize)) -> Self {
+    fn new(seed: u64, edit: impl FnOnce(&mut Charter, usize)) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         let sites = SIZES[seed as usize % SIZES.len()];
         let quorum = rng.random_range((sites / 2).max(3)..=sites);
@@ -220,9 +186,9 @@ impl History {
             (charter.max_weight, charter.scores_last, charter.limits.clip_norm) = (20_000, true, clip_norm);
             edit(charter, sites);
         };
-        let signed = if in_format_8 { Rig::signed_in_format_8 } else { Rig::signed };
+
         let mut history = Self {
-            rig: signed(sites, quorum, terms),
+            rig: Rig::signed(sites, quorum, terms),
             weights: (0..sites).map(|_| (100.0 * 30f64.powf(rng.random())) as u32).collect(),
             rng,
             seed,
@@ -456,13 +422,7 @@ impl History {
                 let (forecast, idle_sites) = (opening.forecast().clone(), opening.idle_sites());
                 let learned =
                     opening.judge(&[], &Words::from_signed(MARK_WIDTH, &[0]), &rig.model, &[]).unwrap().next;
-                match rig.ledger.format() {
-                    Some(8) => (Decision::Open(forecast), Some(learned)),
-                    _ => (
-                        Decision::OpenSum { forecast, idle_sites, clipped: opening.clipped_sites() },
-                        Some(learned),
-                    ),
-                }
+                (Decision::OpenSum { forecast, idle_sites, clipped: opening.clipped_sites() }, Some(learned))
             }
             Review::Repeat(Repeat { cause, next }) => {
                 (Decision::Repeat { after: Pass::Reports, cause, next, inquiry: None }, None)

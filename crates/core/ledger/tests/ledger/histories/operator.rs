@@ -16,8 +16,8 @@ use wardround_protocol::{
     Risk, RoundLimits, Settings, Steering,
 };
 
+use super::History;
 use super::promises::{Promise, Promises};
-use super::{History, Rules};
 use crate::choosing::loss;
 use crate::deletion::{begin_backup, retain};
 use crate::retries::wait;
@@ -83,11 +83,10 @@ impl Operator {
 
 impl History {
     /// Plays a history with an operator, and returns the promises that it broke.
-    pub fn operated(seed: u64, rules: Rules) -> BTreeMap<Promise, String> {
+    pub fn operated(seed: u64) -> BTreeMap<Promise, String> {
         let mut rng = StdRng::seed_from_u64(!seed);
-        let mut history =
-            Self::new(seed, rules != Rules::Newest, |it, sites| draw_terms(it, sites, &mut rng));
-        let upgrade_at = (rules == Rules::Upgraded).then_some(rng.random_range(0..ROUNDS));
+        let mut history = Self::new(seed, |it, sites| draw_terms(it, sites, &mut rng));
+
         history.operator = Some(Operator { rng, backups: Vec::new() });
         history.watch_promises();
         history.renew();
@@ -95,10 +94,7 @@ impl History {
         if seed.is_multiple_of(2) {
             history.keep_fewer();
         }
-        for round in 0..ROUNDS {
-            if upgrade_at == Some(round) {
-                history.rig.upgrade();
-            }
+        for _ in 0..ROUNDS {
             history.let_sites_change();
             while history.rng.random() {
                 history.act();
@@ -108,9 +104,7 @@ impl History {
             }
             history.play_a_round();
         }
-        if rules != Rules::Format8 {
-            history.demand_progress();
-        }
+        history.demand_progress();
         history.stop_and_keep_the_last(seed % 2);
         (0..12).for_each(|_| history.act());
         history.verify_the_log();
@@ -283,7 +277,7 @@ impl History {
     fn restore_the_cluster(&mut self) {
         let Some(moment) = self.some_backup() else { return };
         self.verify_the_log();
-        let was_upgraded = self.rig.ledger.format() != Some(8);
+
         let (rig, format) = (&mut self.rig, moment.backup.format());
         let (ledger, lines) = moment.backup.restore(&rig.authority);
         self.promises.lock().unwrap().go_on_from(moment.promises, &ledger, &lines);
@@ -295,9 +289,7 @@ impl History {
         for boot_id in boot_ids(&[0, 1, 2]) {
             rig.apply(Command::Join { boot_id, replaces: None });
         }
-        if was_upgraded {
-            rig.upgrade();
-        }
+
         // Even a study that does not ask for the waiver may be given it.
         if self.rng.random() {
             self.waive_after_the_backup(self.rig.now);

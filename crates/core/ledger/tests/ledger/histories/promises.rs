@@ -44,21 +44,6 @@ pub enum Promise {
     VersionsHaveBytes,
 }
 
-impl Promise {
-    /// With the ids of the independent tests' findings: W1, W2, W6, P5, O1, O3, O7, O12 and O13.
-    pub const BROKEN_IN_FORMAT_8: [Self; 9] = [
-        Self::ClippedAlike,
-        Self::SameSites,
-        Self::EndsForAReason,
-        Self::Bounded,
-        Self::KeepsWhatABackupLists,
-        Self::KeepsWhatTheRuleKeeps,
-        Self::VersionsHaveBytes,
-        Self::KeepsTheTarget,
-        Self::Best,
-    ];
-}
-
 #[derive(Clone, Default)]
 pub struct Promises {
     /// What was seen when each was first broken.
@@ -151,10 +136,7 @@ impl Promises {
             Command::Operate { operation: Operation::ProlongBackup(id), .. } => {
                 backups.entry(*id).and_modify(|(heard_at, _)| *heard_at = entry.at);
             }
-            Command::Decide {
-                decision: Decision::Open(forecast) | Decision::OpenSum { forecast, .. },
-                ..
-            } => {
+            Command::Decide { decision: Decision::OpenSum { forecast, .. }, .. } => {
                 self.check_clipping(study, forecast.plan.clipping.is_fixed);
             }
             _ => {}

@@ -20,9 +20,7 @@ impl Rig {
     /// A decision to open the updates, whatever the size reports say.
     pub fn opening(&self) -> Decision {
         let forecast = self.ledger.study().unwrap().forecast().clone();
-        if self.ledger.format() == Some(8) {
-            return Decision::Open(forecast);
-        }
+
         Decision::OpenSum { forecast, idle_sites: 0, clipped: wardround_plan::ClippedSites::Nobody }
     }
 
@@ -204,11 +202,10 @@ impl Rig {
         holders.iter().for_each(|&site| _ = self.send_confirmations(site..site + 1));
         holders.iter().for_each(|&site| _ = self.send_mask_keys(site..site + 1));
         let decision = self.review_reports();
-        let Decision::OpenSum { forecast, .. } = decision.clone() else {
-            self.order(decision.clone());
+        self.order(decision.clone());
+        if !matches!(decision, Decision::OpenSum { .. }) {
             return Err(decision);
-        };
-        self.order(if self.ledger.format() == Some(8) { Decision::Open(forecast) } else { decision });
+        }
         // The replicas may have kept the sum closed.
         self.ledger.round().map(|_| ()).ok_or(Decision::Abort(AbortReason::RetryRule))
     }

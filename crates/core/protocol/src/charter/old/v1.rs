@@ -1,10 +1,6 @@
-//! The charter as releases 0.2.0 and 0.3.0 signed it. The root is offline, so such a charter stays valid for good.
-//!
-//! Its bytes and its JSON are frozen. It shares the types of its fields with today's charter, so before one of those
-//! changes, copy it here. `tests/old_charters.rs` fails otherwise.
+//! The charter as releases 0.2.0 and 0.3.0 signed it.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -12,14 +8,14 @@ use wardround_identity::{Digest, Name, Time};
 use wardround_model::{Disclosure, MetricTerms, TensorTerms, UpdateLimits};
 use wardround_privacy::Privacy;
 
-use super::Charter;
+use super::CharterV2;
 use crate::{Hyperparameters, Members, Risk, Series};
 
-/// A charter of format 6 or 7. [`Charter`] explains the fields. To check its signature, verify its [`Self::terms`].
+/// A charter of format 6 or 7. [`crate::Charter`] explains the fields.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 // The traits are implemented below, around the derived functions.
 #[serde(remote = "Self", deny_unknown_fields)]
-pub struct OldCharter {
+pub struct CharterV1 {
     pub(super) name: Name,
     pub(super) signed_at: Time,
     pub(super) first_model: Digest,
@@ -45,14 +41,14 @@ pub struct OldCharter {
     pub(super) accepted_risks: BTreeSet<OldRisk>,
 }
 
-impl OldCharter {
+impl CharterV1 {
     /// The domain of the root's signature.
     pub const DOMAIN: &str = "wardround charter v1";
 
-    /// What it means today. Each term that it lacks gets its value here, and no later release may change that value.
-    pub fn terms(&self) -> Charter {
+    /// What releases 0.4.0 and 0.5.0 took it to mean.
+    pub(super) fn as_v2(&self) -> CharterV2 {
         let old = self.clone();
-        Charter {
+        CharterV2 {
             name: old.name,
             signed_at: old.signed_at,
             first_model: old.first_model,
@@ -72,7 +68,6 @@ impl OldCharter {
             series: old.series,
             metrics: old.metrics,
             accepted_risks: old.accepted_risks.into_iter().map(OldRisk::today).collect(),
-            read_from: Some(Arc::new(self.clone())),
 
             best: None,
             blur: Vec::new(),
@@ -85,11 +80,6 @@ impl OldCharter {
             shown_sites: BTreeSet::new(),
             sums: Default::default(),
         }
-    }
-
-    /// Names the study in approvals, and in everything that sites sign.
-    pub fn digest(&self) -> Digest {
-        Digest::of_value("wardround study v1", self)
     }
 }
 
@@ -119,24 +109,24 @@ impl OldRisk {
     }
 }
 
-impl Serialize for OldCharter {
+impl Serialize for CharterV1 {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         if serializer.is_human_readable() || self.accepted_risks.is_empty() {
-            return OldCharter::serialize(self, serializer);
+            return CharterV1::serialize(self, serializer);
         }
         let bits = self.accepted_risks.iter().fold(HAS_RISKS, |bits, risk| bits | risk.bit());
         let answer_deadline_s = bits | self.answer_deadline_s.min(LONGEST_DEADLINE_S);
-        OldCharter::serialize(
+        CharterV1::serialize(
             &Self { answer_deadline_s, accepted_risks: BTreeSet::new(), ..self.clone() },
             serializer,
         )
     }
 }
 
-impl<'de> Deserialize<'de> for OldCharter {
+impl<'de> Deserialize<'de> for CharterV1 {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let is_text = deserializer.is_human_readable();
-        let mut charter = OldCharter::deserialize(deserializer)?;
+        let mut charter = CharterV1::deserialize(deserializer)?;
         let stored = charter.answer_deadline_s;
         if !is_text && stored & HAS_RISKS != 0 {
             charter.accepted_risks =
