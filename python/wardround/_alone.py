@@ -79,7 +79,7 @@ def _tasks(study: dict[str, Any], first: Model, rounds: int, samples: int) -> It
             samples=samples,
             sums={name: {"shape": []} | it for name, it in study.get("sums", {}).items()},
         )
-        task.pooled = deepcopy(pooled)
+        task.pooled, task.rounds = deepcopy(pooled), study.get("max_rounds", study["rounds"])
         yield task
         if task.sums and not task._open:
             pooled = _own_sums(task)

@@ -69,6 +69,7 @@ def _next_task(source: _Source, samples: int, sharded: bool) -> Task | None:
     metrics, sums = from_agent(message.get("metrics", {})), message.get("sums", {})
     task = Task(turn, model, study, version, round, settings, deadline, privacy, metrics, samples, sums)
     task.pooled = pooled_from(model.pooled)
+    task.rounds = message.get("rounds", task.rounds)
     task.scoring = message.get("scoring", False)
     task._adds_up_ranks = sharded and turn.has_ranks
     task._rank = source.rank if isinstance(source, OtherRank) else 0

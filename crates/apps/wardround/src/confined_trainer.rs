@@ -14,6 +14,7 @@ use anyhow::{Result, ensure};
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
+use wardround_identity::Name;
 use wardround_site::policy::TrainerRules;
 use wardround_trainer::{ChildTrainer, Failure, Task, Timeouts, Trained, Trainer};
 
@@ -29,6 +30,15 @@ pub struct Recipe<'a> {
     pub rules: TrainerRules,
     pub kit: &'a Path,
     pub state: &'a Path,
+    pub variables: Variables,
+}
+
+/// Further variables in a trainer's environment.
+pub type Variables = Vec<(&'static str, String)>;
+
+/// Tells a trainer its site's name. A script may need that to load its records, before it asks for a task.
+pub fn naming(site: &Name) -> Variables {
+    vec![("WARDROUND_SITE", site.to_string())]
 }
 
 /// The running trainer, which is `None` once the study has ended. A task holds the lock.
@@ -80,7 +90,11 @@ impl Recipe<'_> {
             Some(_) => info!("{plan}"),
             None => warn!("{plan}"),
         }
-        let child = ChildTrainer::spawn(&plan.command(self.command)?, Timeouts::default())?;
+        let child = ChildTrainer::spawn_with(
+            &plan.command(self.command)?,
+            self.variables.clone(),
+            Timeouts::default(),
+        )?;
         Ok((child, Cover { seen: seen.filter(|_| plan.confinement.method.is_some()), lines, plan }))
     }
 

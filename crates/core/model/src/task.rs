@@ -15,6 +15,8 @@ pub struct Task {
     /// The version that `model` is.
     pub version: u64,
     pub round: u64,
+    /// The most versions that the study may save. It is the signed number, so that no operator can bend a trainer's schedule.
+    pub rounds: u64,
     /// The round only scores the model. The agent sends the evaluation, and drops all else that the trainer gives it.
     pub is_scoring: bool,
     /// The counts of samples that give the weight with which the site joined the round. A trainer that has declared another

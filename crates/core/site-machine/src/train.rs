@@ -48,6 +48,7 @@ impl TrainJob {
             study: invitation.charter.body.name.to_string(),
             version: invitation.base.number,
             round: invitation.round,
+            rounds: invitation.charter.body.max_rounds,
             is_scoring: invitation.is_scoring,
             samples,
             settings_json: invitation.trainer_settings,

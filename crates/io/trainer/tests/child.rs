@@ -431,6 +431,7 @@ fn task() -> Task {
         study: "sepsis".into(),
         version: 3,
         round: 5,
+        rounds: 9,
         model: model.into(),
         local: Vec::new(),
         settings_json: "{}".into(),

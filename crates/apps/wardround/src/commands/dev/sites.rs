@@ -81,6 +81,12 @@ impl Sites {
             command.arg("--state").arg(folder.join(format!("state-{site}")));
             command.arg("--").args(trainer.iter().map(fill));
             command.env("OMP_NUM_THREADS", env::var("OMP_NUM_THREADS").unwrap_or(threads.to_string()));
+            // With these, the adapters give each site what the simulators of Flower and FLARE would.
+            command.env("WARDROUND_TRIAL_SITES", count.to_string());
+            command.env(
+                "WARDROUND_TRIAL_WORKSPACE",
+                std::path::absolute(folder.join(format!("workspace-{site}")))?,
+            );
             let agent =
                 Agent::spawn(command, &log_path(folder, site), watchdog).context("cannot start a site")?;
             watchers.spawn(agent.watch(site, sender.clone()));

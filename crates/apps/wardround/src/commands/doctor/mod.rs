@@ -83,20 +83,26 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
         report(vec![trainer::missing(error)]);
         Vec::new()
     });
-    if trainer.is_empty() && !args.trainer.is_empty() && kit.is_none_or(|kit| kit.role() != Role::Site) {
+    if trainer.is_empty()
+        && !args.trainer.is_empty()
+        && kit.as_ref().is_none_or(|kit| kit.role() != Role::Site)
+    {
         let fix = "Run this again with a site's whole kit, whose policy says how to confine the trainer.";
         report(vec![Finding::warning("trainer_not_started", "the trainer was not started", fix)]);
     }
     if !trainer.is_empty() {
         let study = args.study_file.map(|path| crate::study_file::load(&path)?.define_as_signed(Time::now()));
         let study = study.transpose()?;
-        let found = trainer::check(&trainer, args.start_within, study.as_ref()).await?;
+        let variables =
+            Vec::from_iter(kit.iter().flat_map(|kit| crate::confined_trainer::naming(&kit.name())));
+        let found = trainer::check(&trainer, variables.clone(), args.start_within, study.as_ref()).await?;
         let trains = found.iter().all(|finding| finding.level != Level::Problem);
         report(found);
         if let Some(study) = study.filter(|_| trains)
             && let Some(terms) = study.charter.privacy.filter(|terms| terms.unit == Unit::Patient)
         {
-            let command = trainer.split_at(trainer.len() - args.trainer.len());
+            let (confine, own) = trainer.split_at(trainer.len() - args.trainer.len());
+            let command = (confine, own, &variables);
             report(vec![patients::check(command, args.start_within, &study, &terms).await]);
         }
     }

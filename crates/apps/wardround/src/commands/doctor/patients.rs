@@ -23,7 +23,7 @@ const TOLERANCE: f64 = 1.001;
 const SHARE_OF_TIME: f64 = 0.25;
 
 /// The words that confine a trainer, which must come first, and the trainer's own.
-pub type Command<'a> = (&'a [OsString], &'a [OsString]);
+pub type Command<'a> = (&'a [OsString], &'a [OsString], &'a crate::confined_trainer::Variables);
 
 struct Run {
     samples: u64,
@@ -101,13 +101,14 @@ async fn compare(
 }
 
 async fn run(
-    (confine, trainer): Command<'_>,
+    (confine, trainer, variables): Command<'_>,
     without: Option<f64>,
     start_within: Duration,
     study: &Definition,
 ) -> Result<Run> {
-    let removal = Vec::from_iter(without.map(|position| ("WARDROUND_WITHOUT_PATIENT", position.to_string())));
-    let mut trainer = ChildTrainer::spawn_with(&[confine, trainer].concat(), removal, Timeouts::default())?;
+    let mut variables = variables.clone();
+    variables.extend(without.map(|position| ("WARDROUND_WITHOUT_PATIENT", position.to_string())));
+    let mut trainer = ChildTrainer::spawn_with(&[confine, trainer].concat(), variables, Timeouts::default())?;
     let samples =
         timeout(start_within, trainer.samples()).await.context("it did not reach its loop in time")??;
     // With no time set, a slow trainer still takes every patient.

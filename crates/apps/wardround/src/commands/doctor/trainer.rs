@@ -12,13 +12,15 @@ use wardround_protocol::Risk;
 use wardround_trainer::{ChildTrainer, Task, Timeouts, Trainer};
 
 use super::{Finding, Level};
+use crate::confined_trainer::Variables;
 
 pub async fn check(
     command: &[OsString],
+    variables: Variables,
     start_within: Duration,
     study: Option<&Definition>,
 ) -> Result<Vec<Finding>> {
-    let mut trainer = match ChildTrainer::spawn(command, Timeouts::default()) {
+    let mut trainer = match ChildTrainer::spawn_with(command, variables, Timeouts::default()) {
         Ok(trainer) => trainer,
         Err(error) => return Ok(vec![missing(error)]),
     };
@@ -61,6 +63,7 @@ pub fn first_task(study: &Definition, time_left: Option<Duration>) -> Task {
         study: charter.name.to_string(),
         version: 0,
         round: 0,
+        rounds: charter.max_rounds,
         model: charter.tensors.unfrozen(first_model.clone()),
         local: Vec::new(),
         is_scoring: false,

@@ -86,8 +86,13 @@ pub async fn run(Args { kit: kit_dir, state, study, longest_poll, monitor, train
         // The agent follows no symbolic link from here on, since the trainer could point it elsewhere.
         let (kit_dir, folder) = (kit_dir.canonicalize()?, folder.canonicalize()?);
         let state = state.canonicalize()?;
-        let recipe =
-            Recipe { command: &trainer, rules: policy.trainer.clone(), kit: &kit_dir, state: &state };
+        let recipe = Recipe {
+            command: &trainer,
+            rules: policy.trainer.clone(),
+            kit: &kit_dir,
+            state: &state,
+            variables: confined_trainer::naming(&kit.name()),
+        };
         recipe.check()?;
         confined_trainer::claim(&kit_dir, &StateFolder::new(study.clone(), folder.clone())?).await?;
         let (approval, disk) = (Approvals::in_kit(&kit_dir).choose(Some(study))?, Disk::open(&folder)?);
