@@ -109,6 +109,16 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Recovery"}}}
         "403": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/found:
+    post:
+      summary: Let nodes whose data folders are all empty found a cluster
+      tags: [operate]
+      x-roles: [operator]
+      responses:
+        "200":
+          description: A cluster has formed, now or earlier. Until then the answer is 503, so repeat the request. A node keeps the order only until it stops.
+        "403": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
   /v1/cluster:
     get:
       summary: Whether each node is ready, and its free space
@@ -1047,7 +1057,7 @@ components:
           type: object
           additionalProperties: {type: [object, "null"]}
     Recovery:
-      description: The list `waiting_for` is empty once the node has heard enough replicas. The list `foreign` has the replicas whose data folders belong to another cluster than its own. The list `kits_ahead` has the nodes whose kits record entries that no answering replica has. The list `kits_unsure` has the nodes, of a majority with empty folders, whose kits cannot rule that out. The list `kits_foreign` has the nodes whose kits have served another cluster, or have a damaged milestone. The list `lacks` has the files of the newest versions of the caller's studies that the node does not have.
+      description: The list `waiting_for` is empty once the node has heard enough replicas. The list `foreign` has the replicas whose data folders belong to another cluster than its own. The list `kits_ahead` has the nodes whose kits record entries that no answering replica has. The list `kits_unsure` has the nodes, of a majority with empty folders, whose kits cannot rule that out. The list `kits_foreign` has the nodes whose kits have served another cluster, or have a damaged milestone. The flag `unfounded` says that every folder is empty, and that no operator has asked for a new cluster. The list `lacks` has the files of the newest versions of the caller's studies that the node does not have.
       type: object
       properties:
         node: {$ref: "#/components/schemas/Count"}
@@ -1056,6 +1066,7 @@ components:
         kits_ahead: {type: array, items: {$ref: "#/components/schemas/Count"}}
         kits_unsure: {type: array, items: {$ref: "#/components/schemas/Count"}}
         kits_foreign: {type: array, items: {$ref: "#/components/schemas/Count"}}
+        unfounded: {type: boolean}
         replicas: {type: array, items: {$ref: "#/components/schemas/Count"}}
         lacks:
           type: array

@@ -57,6 +57,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [The replicated log: storage, elections and proposals](replica.md)
 - [Pre-votes that cross](crossing-pre-votes.md)
 - [The recovery gate](recovery-gate.md)
+- [Only an operator founds a cluster](founding.md)
 - [A node's promise to keep bytes holds only until it restarts](lives.md)
 - [Keeping accepted uploads](keeping-uploads.md)
 - [Verifying at the node, and telling its faults from a site's](proven-intake.md)

@@ -1,6 +1,6 @@
 # Five ways in which milestones failed
 
-**These bugs are fixed,** apart from the limit at the end. Release 0.4.0 has them. Independent tests of the storage (L6, L8) and of the operator's tools (O19) found three, and [the journal](bug-unmounted-volumes.md) had admitted the others (K4).
+**These bugs are fixed.** Release 0.4.0 has them, and 0.5.0 the one at the end. Independent tests of the storage (L6, L8) and of the operator's tools (O19) found three, and [the journal](bug-unmounted-volumes.md) had admitted the others (K4).
 
 | How it showed | The cause | The fix |
 |---|---|---|
@@ -17,8 +17,10 @@ Treating a damaged file as missing would let a single replica found a new cluste
 
 **The cost.** Starting from nothing needs `accept-loss` if the kits are used, or are all read-only. The shipped deployments have writable kits, and a cluster that already runs needs no step. Two empty folders follow a survivor by themselves only if the witness's folder has outlasted the node, so a container needs `RUNTIME_DIRECTORY` on the host's tmpfs, and `--data` must keep its path. Each entry with an audit line costs one more write to memory.
 
-**What is left, and why no fix exists.** All kits and disks may go back together, as with snapshots of whole machines, or with kits that are copied afresh at a start without volumes. Take the moment to which they go back, and compare two runs. In one, the machines lose power at that moment and start again. In the other, they first run on, and are then put back.
-Every node has the same bytes in both runs, and hears only the others. The nodes must go on in the first, so they do in the second. That covers any further step that we might demand for a founding, because the moment can be just after that step. `test_nodes_whose_kits_are_put_back_to_before_the_first_start_found_no_second_cluster` is expected to fail.
+**Kits that are copied afresh.** With those and no volume, release 0.5.0 founded a second cluster. We had argued that no step could help, since the machines could be put back to just after it. That holds only for a step that leaves a file. Now [only an operator founds a cluster](founding.md), and nodes keep the order in memory. `test_nodes_whose_kits_are_put_back_to_before_the_first_start_found_no_second_cluster` passes.
+
+**What no rule can tell.** All kits and disks may go back together to a moment after the founding, as with snapshots of whole machines. Compare two runs. In one, the machines lose power at that moment and start again. In the other, they first run on, and are then put back.
+Every node has the same bytes in both runs, and hears only the others. The nodes must go on in the first, so they do in the second. The README lists this as [old copies of a whole cluster](bug-copies-of-removed-nodes.md).
 Such nodes [begin a history of their own](bug-restored-machines-reuse-ids.md), so that the two logs are never joined. [Asking the sites](bug-copies-of-removed-nodes.md#asking-the-sites-does-not-close-it) would not stop them.
 
 **The tests.** [`milestone/tests.rs`](../crates/apps/coordinator/src/startup/milestone/tests.rs) flips every bit and has each rule. `test_with_no_volume_mounted_the_nodes_found_no_second_cluster`, `test_nodes_whose_kits_were_never_writable_found_no_second_cluster` and `test_a_forced_start_is_undone_as_the_runbook_says_even_after_it_has_logged_something` use real nodes.

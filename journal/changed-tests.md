@@ -1735,3 +1735,7 @@ Every new test asserts something. `test_a_study_outlasts_something_that_keeps_ta
 Two later changes had no second reader, and both followed a failure.
 **The operated storm now lets seed 2,000,000,004 fail.** That seed is [a strict expected failure](bug-rare-stalls-of-replicas.md), which accepts only a stall.
 A new test that the script `revoked-in-a-batch` reaches its path in all four seeds was withdrawn, since only one did. All four kept every promise, and the planted bug's test remains.
+
+## Founding by an operator
+
+`test_nodes_whose_kits_were_never_writable_found_no_second_cluster` expects the advice "only an operator founds" in place of that on read-only kits, whose rule is gone. Its helper no longer writes `accept-loss` for the first start. The milestone test of flipped bits now gives the order to found, or it would pass for the wrong reason. The simulators, `dev` and the rigs give that order before they enrol sites, which shifts the events of each seed.

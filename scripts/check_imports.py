@@ -13,7 +13,7 @@ import sys
 from collections import defaultdict
 from collections.abc import Iterator
 
-from rust_source import ROOT, code_only, product_crates, rig_crates
+from rust_source import ROOT, code_only, product_crates, rig_crates, test_modules
 
 Path = tuple[str, ...]
 
@@ -128,6 +128,7 @@ def reachable(start: Path, edges: dict) -> set[Path]:
 def main() -> int:
     crates = product_crates() | rig_crates()
     parts = {f"the crate {name}": rust_imports(files) for name, files in crates.items()}
+    parts |= {folder: rust_imports(files) for folder, files in test_modules().items()}
     parts |= {folder: python_imports(ROOT / folder) for folder in PYTHON_FOLDERS}
     found = [(name, cycle) for name, edges in parts.items() for cycle in cycles(edges)]
     for name, imports in found:

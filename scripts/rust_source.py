@@ -33,6 +33,17 @@ def rig_crates() -> dict[str, dict[str, str]]:
     return _crates("testing", None)
 
 
+def test_modules() -> dict[str, dict[str, str]]:
+    """The same for each module of the product that only tests compile, such as the replica's model."""
+    modules: dict[str, dict[str, str]] = {}
+    files = _files("crates", None)
+    for start in (start for path, text in files.items() for start in _test_modules(path, text)):
+        for path, text in sorted(files.items()):
+            if path.startswith(start) and (found := SOURCE_PATH.fullmatch(path)):
+                modules.setdefault(start, {})[found[2]] = INLINE_TESTS.sub("", text)
+    return modules
+
+
 def _crates(folder: str, commit: str | None) -> dict[str, dict[str, str]]:
     crates: dict[str, dict[str, str]] = {}
     files = _files(folder, commit)

@@ -8,8 +8,7 @@ import time
 import pytest
 
 from alliance import NODES, SITES
-from cluster import wait_for
-from known_issue import known_issue, promise
+from cluster import TIMEOUT_S, wait_for
 from mishaps import hashes, lose_memory, within
 from test_disks import who_waits
 
@@ -95,9 +94,6 @@ def test_a_forced_start_is_undone_as_the_runbook_says_even_after_it_has_logged_s
 def make_unwritable(mishaps, nodes) -> None:
     for node in nodes:
         (mishaps.folder / f"node-{node}/milestone.json").mkdir()
-    if len(nodes) == len(NODES):
-        # Such kits found a cluster only on the operator's word, which the first start uses up.
-        mishaps.accept_loss(*nodes)
 
 
 def start_without_two_volumes(mishaps) -> None:
@@ -214,13 +210,33 @@ def outcome_of_a_start_without_volumes(mishaps, are_kits_put_back: bool) -> dict
 def test_nodes_whose_kits_were_never_writable_found_no_second_cluster(mishaps):
     make_unwritable(mishaps, NODES)
     assert "advice" in outcome_of_a_start_without_volumes(mishaps, are_kits_put_back=False)
-    wait_for(lambda: "nodes with read-only kits" in who_waits(mishaps)["advice"], "`status` to say why")
+    wait_for(lambda: "only an operator founds" in who_waits(mishaps)["advice"], "`status` to say why")
 
 
-@known_issue("milestones-miss-cases")
 def test_nodes_whose_kits_are_put_back_to_before_the_first_start_found_no_second_cluster(mishaps):
+    mishaps.run("alliance issue operator unused --root root --out unused")
     outcome = outcome_of_a_start_without_volumes(mishaps, are_kits_put_back=True)
-    promise("advice" in outcome, "a second cluster serves, without the enrolled sites")
+    assert "advice" in outcome, "a second cluster serves, without the enrolled sites"
+    mishaps.run("alliance issue operator later --root root --out later")
+    for kit in "operator", "unused", "later":
+        run = mishaps.attempt(f"roster add a.admission --kit {kit} --timeout 2s")
+        assert run.returncode != 0 and "mount their volumes" in run.stderr, run.stderr
+    assert [mark.name for mark in mishaps.folder.glob("data-*/cluster-*")] == ["cluster-undecided"] * 3
+
+
+def test_any_operator_founds_a_cluster_by_the_command_at_any_node_and_nobody_else_does(mishaps):
+    for role in "operator", "auditor":
+        mishaps.run(f"alliance issue {role} other-{role} --root root --out other-{role}")
+    mishaps.start_nodes()
+    for line in "cluster found --kit other-auditor", "cluster wait --kit other-operator":
+        wait_for(
+            lambda it=line: "run `wardround cluster found`" in mishaps.attempt(f"{it} --timeout 2s").stderr,
+            "the nodes to ask for an operator",
+        )
+    mishaps.run(f"cluster found --kit other-operator --replica 3 --timeout {TIMEOUT_S}s")
+    mishaps.operate("cluster found")
+    assert len(mishaps.audit("founded")) == 1
+    assert not list(mishaps.folder.glob("*/founding-ticket")), "a cluster has answered, so the ticket must go"
 
 
 def test_a_forced_start_waits_until_its_farewell_at_a_silent_replica_has_expired(mishaps):

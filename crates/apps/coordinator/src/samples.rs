@@ -16,7 +16,6 @@ use crate::peers::{
     Copied, CopyLabel, FileLabel, FileList, Made, Order, Part, PartialSum, RangeOutcome, Report, SumHead,
     SumLabel, Wanted, WantedBytes, WantedChunks, WantedRow, WantedSlices, WantedSum,
 };
-use crate::startup::milestone::Milestone;
 
 const CRATES: &[&str] = &[
     "apps/coordinator",
@@ -161,8 +160,8 @@ fn log_and_snapshot() -> Samples {
         .binary::<Outcome>("Outcome")
         .binary::<Decision>("Decision")
         .binary::<Entry>("Entry")
-        .json::<Milestone>("Milestone")
-        .json::<crate::startup::milestone::Record>("Record")
+        .json::<wardround_replica::admission::Milestone>("Milestone")
+        .json::<wardround_replica::admission::Record>("Record")
         .binary::<Ledger>("Ledger")
         .binary::<Snapshot>("backup")
         .ledgers(&["Ledger", "backup"]);

@@ -96,17 +96,18 @@ impl LocalAlliance {
         self.dir.join("charter.json")
     }
 
-    /// Enrols the sites, signs and approves the study, and starts it.
+    /// Founds the cluster, enrols the sites, signs and approves the study, and starts it.
     pub async fn start_study(&self, definition: Definition) -> Result<()> {
-        self.enrol_sites().await?;
+        self.found_and_enrol().await?;
         let study = self.approve_study(definition, &self.charter_file())?;
         self.client().start_study(&study, |_| {}).await.context("cannot start the study")?;
         Ok(())
     }
 
-    pub async fn enrol_sites(&self) -> Result<()> {
+    pub async fn found_and_enrol(&self) -> Result<()> {
         const SITES_PER_ENTRY: usize = 500;
         let client = self.client();
+        client.found().await.context("cannot found the cluster")?;
         for sites in self.sites.chunks(SITES_PER_ENTRY) {
             let enrolment = Operation::Enrol(sites.iter().map(Kit::membership).collect());
             client.operate(&enrolment).await.context("cannot enrol the sites")?;

@@ -61,6 +61,7 @@ impl Session {
         wardround_net::check_proxy(&kit)?;
         let can_remember = *self.can_remember.get_or_init(|| self.can_write(&seen));
         let client = Client::new(&kit).with_timeout(self.timeout).having_seen(seen);
+        let client = client.with_ticket(kit.founding_ticket());
         Ok(if can_remember { client } else { client.through_a_majority() })
     }
 

@@ -8,8 +8,8 @@ use parking_lot::RwLock;
 use crate::cluster::ClusterFile;
 use crate::files::{Folder, IDENTITY_KEY, ROOT_KEY};
 use crate::{
-    BadCertificate, Certificate, Clock, ClusterKey, FIRST_EPOCH, Keyring, KitError, Membership, Name,
-    NodeAddress, PublicKey, Role, Rotation, RoundTrip, Signed, SigningKey, Time,
+    BadCertificate, Certificate, Clock, ClusterKey, FIRST_EPOCH, FoundingTicket, Keyring, KitError,
+    Membership, Name, NodeAddress, PublicKey, Role, Rotation, RoundTrip, Signed, SigningKey, Time,
 };
 
 /// One party's credentials and the cluster's addresses. Clones share the certificate and the newest cluster key, so a
@@ -181,6 +181,10 @@ impl Kit {
         if let Err(error) = stored {
             tracing::warn!(%error, "the nodes have changed; bring the kit's cluster.toml up to date by hand");
         }
+    }
+
+    pub fn founding_ticket(&self) -> Option<FoundingTicket> {
+        FoundingTicket::find_in(self.dir.as_deref()?, self.clock.now())
     }
 
     /// Whether the cluster has told this node that it was removed. It must then never vote again, on any data folder.

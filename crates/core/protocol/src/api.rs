@@ -52,6 +52,8 @@ pub mod route {
     pub const NODES: &str = "/v1/nodes";
     /// `GET` this node's `Recovery`.
     pub const RECOVERY: &str = "/v1/recovery";
+    /// `POST` nothing, to let nodes with empty folders found a cluster. It succeeds once a cluster has formed.
+    pub const FOUND: &str = "/v1/found";
     /// `GET` the `ClusterStatus`.
     pub const CLUSTER: &str = "/v1/cluster";
     /// `POST` a version's number, to archive some of those before it. Get the first that is not archived.

@@ -67,6 +67,10 @@ pub struct NodeStatus {
     pub low_on_space: bool,
 }
 
+/// What nodes and commands say while [`Recovery::unfounded`] holds.
+pub const UNFOUNDED: &str = "every replica's data folder is empty, and only an operator founds a cluster. If these nodes \
+    have never had one, run `wardround cluster found`. Otherwise mount their volumes and restart them, or restore a backup";
+
 /// What keeps a node that has restarted from taking part again.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Recovery {
@@ -85,6 +89,9 @@ pub struct Recovery {
     /// The nodes whose kits have served another cluster than that of the data folders, or have a damaged milestone.
     #[serde(default)]
     pub kits_foreign: Vec<u64>,
+    /// Whether every folder is empty, and no operator has asked for a new cluster.
+    #[serde(default)]
+    pub unfounded: bool,
     /// The replicas, as far as it knows.
     #[serde(default)]
     pub replicas: Vec<u64>,

@@ -5,10 +5,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout, timeout_at};
-use wardround_identity::{Digest, Kit, Name};
+use wardround_identity::{Digest, FoundingTicket, Kit, Name};
 
 use crate::failover::{Nodes, Route};
 use crate::{Error, Node};
@@ -27,6 +28,7 @@ pub struct Client {
     /// The highest version seen of each study.
     seen: Mutex<BTreeMap<Name, u64>>,
     next_look_at_the_cluster: Mutex<Instant>,
+    ticket: Mutex<Option<FoundingTicket>>,
 }
 
 impl Client {
@@ -37,6 +39,7 @@ impl Client {
             timeout: Timing::of(kit).give_up(),
             seen: Mutex::default(),
             next_look_at_the_cluster: Mutex::new(Instant::now()),
+            ticket: Mutex::default(),
         }
     }
 
@@ -48,6 +51,11 @@ impl Client {
     /// Has it ask about this study. Otherwise a node chooses, as [`wardround_protocol::StudyQuery`] describes.
     pub fn about(self, study: &Name) -> Self {
         Self { nodes: self.nodes.map(|nodes| nodes.map_links(|node| node.about(study.clone()))), ..self }
+    }
+
+    /// Has it [found](Self::found) the cluster if none answers, and destroy the ticket once one does.
+    pub fn with_ticket(self, ticket: Option<FoundingTicket>) -> Self {
+        Self { ticket: Mutex::new(ticket), ..self }
     }
 
     /// Carries over what an earlier client [saw](Self::seen).
@@ -173,6 +181,11 @@ impl Client {
         self.retry(self.silence(), Node::cluster).await
     }
 
+    /// Has nodes whose folders are all empty found a cluster, and returns once one has formed.
+    pub async fn found(&self) -> Result<(), Error> {
+        self.retry(self.silence(), Node::found).await
+    }
+
     pub async fn operate(&self, operation: &Operation) -> Result<(), Error> {
         let id = rand::random();
         let limit = if Node::may_move_a_model(operation) { Duration::MAX } else { 2 * self.silence() };
@@ -206,17 +219,22 @@ impl Client {
         loop {
             let trouble = match route.attempt_without_poll(|node| node.within(limit, attempt(node))).await {
                 Ok(answer) => {
+                    self.destroy_ticket()?;
                     self.follow_the_cluster_if_due(nodes).await;
                     return Ok(answer);
                 }
                 Err(Error::Unavailable(trouble)) => trouble,
-                Err(verdict) => return Err(verdict),
+                Err(verdict) => return self.destroy_ticket().and(Err(verdict)),
             };
             self.try_another_behind_a_balancer();
             troubles.push(trouble);
             // The timeout is checked only between passes, so every node gets a try however short it is.
             if troubles.len() < nodes.links().len() {
                 continue;
+            }
+            if self.ticket.lock().is_some() {
+                let orders = nodes.links().into_iter().map(|node| node.within(self.silence(), node.found()));
+                join_all(orders).await;
             }
             // The last node alone may say nothing of the cause, as when it is an aggregator.
             let trouble = Vec::from_iter(BTreeSet::from_iter(troubles.drain(..))).join("; ");
@@ -230,6 +248,11 @@ impl Client {
             _ = timeout_at(deadline, nodes.follow_the_cluster()).await;
             *self.next_look_at_the_cluster.lock() = Instant::now();
         }
+    }
+
+    fn destroy_ticket(&self) -> Result<(), Error> {
+        let ticket = self.ticket.lock().take();
+        ticket.map_or(Ok(()), |it| it.destroy()).map_err(|error| Error::Rejected(error.to_string()))
     }
 
     /// Asks who the nodes are, unless this client has done so a short while ago.

@@ -220,6 +220,11 @@ impl Node {
         self.get(route::RECOVERY, &()).await
     }
 
+    /// Succeeds once a cluster has formed. Until then it lets this node found one.
+    pub async fn found(&self) -> Result<(), Error> {
+        self.start(self.http.post(self.at(route::FOUND))).await?.whole().await.map(drop)
+    }
+
     pub async fn progress(&self) -> Result<Option<Progress>, Error> {
         self.get(route::ROUND, &self.about).await
     }

@@ -2,11 +2,12 @@
 //!
 //! Consensus is `openraft`'s. The owner supplies a [`Machine`] and a [`Network`], and
 //! gets a [`Replica`]. What this crate adds is `recovery`: the care that Raft leaves out, since Raft assumes that a
-//! disk never forgets.
+//! disk never forgets. [`admission`] has the rule for when most disks have forgotten.
 //!
 //! It speaks Raft's language. Its *voters* are what the rest of the system calls replicas, and its *learners* are the
 //! aggregators and the nodes that are joining.
 
+pub mod admission;
 mod applier;
 mod arrivals;
 mod barriers;

@@ -25,6 +25,7 @@ const LOOKS_FOR_A_PAUSE: Duration = Duration::from_secs(2);
 const TIMEOUT: Duration = Duration::from_secs(2);
 
 pub async fn run() {
+    while client().found().await.is_err() {}
     while env::with(|env| env.is_founding_troubled()) {
         sleep(LOOKS_FOR_A_PAUSE).await;
     }

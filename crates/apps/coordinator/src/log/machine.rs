@@ -19,13 +19,14 @@ use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::ClusterConfig;
 use wardround_protocol::release::formats;
+use wardround_replica::admission::Verdict;
 use wardround_replica::{Logs, Place};
 
 use crate::log::incoming_lines::IncomingLines;
 use crate::peers::Peers;
-use crate::peers::removed::Removed;
 use crate::resources::signals::{Signals, send_if_different};
 use crate::startup::format;
+use crate::startup::removed::Removed;
 use crate::startup::revocations::{self, OnlyInKits};
 use crate::startup::stock_mark::StockMark;
 
@@ -88,13 +89,15 @@ impl Machine {
         observer: Option<Box<dyn Observer>>,
     ) -> io::Result<Self> {
         peers.note_own_revocations(OnlyInKits::of(&kit, &Default::default()));
+        let removed = Removed::open(disk.clone())?;
+        peers.note_removed(&removed.marked());
         Ok(Self {
             stock_mark: StockMark::in_folder(disk.clone()),
             authority: Arc::new(authority(&kit, None)?).into(),
             kit,
             audit: Arc::new(audit),
             incoming: Arc::new(IncomingLines::open(disk.clone())?.into()),
-            removed: Removed::open(disk.clone(), peers.clone())?,
+            removed,
             vital_folders: [disk.sub("log")?, disk.sub("audit")?, disk.clone()],
             disk,
             lines_stored: watch::Sender::default(),
@@ -202,20 +205,6 @@ impl Machine {
         self.on_store(AuditStore::review_set_aside).await
     }
 
-    /// Fails if the folder has audit lines or models, which a new cluster's empty ledger would disown.
-    fn check_that_nothing_is_left(&self) -> io::Result<()> {
-        let (lines, models) = (self.audit.len(), self.disk.sub("models")?.list()?.len());
-        if lines == 0 && models == 0 {
-            return Ok(());
-        }
-        Err(io::Error::other(format!(
-            "{} holds {lines} audit lines and {models} model files, but its replicated log is missing, and no other \
-             replica has one to copy. The folder is left as it is. Put its `log` folder back, or restore a backup into \
-             a new folder; to start from nothing, see \"The kits have served another cluster\" in docs/runbook.md",
-            self.disk.path().display()
-        )))
-    }
-
     async fn on_store<T: Send + 'static>(&self, work: impl FnOnce(&AuditStore) -> T + Send + 'static) -> T {
         let store = self.audit.clone();
         blocking(move || work(&store)).await
@@ -270,6 +259,12 @@ impl Machine {
         blocking(move || work(&mut incoming.lock())).await
     }
 
+    /// A revoked node must not get the entries that follow, so it is shut out before the disk is waited for.
+    fn shut_out_removed(&self, cluster_config: &ClusterConfig) -> io::Result<()> {
+        self.peers.note_removed(&cluster_config.removed);
+        self.removed.mark(cluster_config)
+    }
+
     fn note_revocations(&self) {
         let ledger = self.ledger();
         let roster = ledger.roster();
@@ -310,14 +305,17 @@ impl wardround_replica::Machine for Machine {
     type Outcome = Outcome;
 
     fn may_start(&self, logs: &Logs) -> io::Result<bool> {
-        if logs.is_new {
-            self.check_that_nothing_is_left()?;
+        let (lines, models) = (self.audit.len(), self.disk.sub("models")?.list()?.len());
+        let verdict = self.peers.cluster_id().settle(&self.disk, &self.kit, lines > 0 || models > 0, logs)?;
+        if verdict == Verdict::Refuse {
+            return Err(io::Error::other(format!(
+                "{} holds {lines} audit lines and {models} model files, but its replicated log is missing, and no other \
+                 replica has one to copy. The folder is left as it is. Put its `log` folder back, or restore a backup \
+                 into a new folder; to start from nothing, see \"The kits have served another cluster\" in docs/runbook.md",
+                self.disk.path().display()
+            )));
         }
-        // A new cluster needs all its replicas, so it can leave the draw of its id to the first of them.
-        let first = self.kit.nodes.iter().filter(|node| node.voter).map(|node| node.id).min();
-        let is_first = first.is_some_and(|id| self.kit.role() == Role::Node { id });
-        let may_start =
-            self.peers.cluster_id().settle(&self.disk, &self.kit, logs.is_new && is_first, logs)?;
+        let may_start = verdict == Verdict::Start;
         if may_start {
             // From here on, the log may come to vouch for this disk. A folder that is refused stays as it is.
             self.stock_mark.take()?;
@@ -344,7 +342,7 @@ impl wardround_replica::Machine for Machine {
         let applied = ledger.apply(&self.authority.read(), entry);
         let changes_revocations = ledger.roster().revocation_counts() != revoked_before;
         self.follow_rotation(&ledger)?;
-        self.removed.shut_out(ledger.cluster_config())?;
+        self.shut_out_removed(ledger.cluster_config())?;
         if let Some((observer, entry)) = observed {
             observer.applied(place.index, entry, &applied, &ledger);
         }
@@ -379,7 +377,7 @@ impl wardround_replica::Machine for Machine {
     async fn prepare_to_restore(&self, snapshot: &[u8]) -> io::Result<()> {
         let ledger = format::read_snapshot(snapshot)?;
         // A node that the snapshot shows as removed is not asked for lines.
-        self.removed.shut_out(ledger.cluster_config())?;
+        self.shut_out_removed(ledger.cluster_config())?;
         let size = ledger.audit_frontier().size();
         loop {
             let kept = self.on_incoming(|incoming| incoming.end()).await;
@@ -395,7 +393,7 @@ impl wardround_replica::Machine for Machine {
     async fn restore(&self, snapshot: &[u8]) -> io::Result<()> {
         let ledger = format::read_snapshot(snapshot)?;
         // This comes before the lines, which peers can read as soon as they are stored.
-        self.removed.shut_out(ledger.cluster_config())?;
+        self.shut_out_removed(ledger.cluster_config())?;
         self.fetch_audit_up_to(ledger.audit_frontier()).await?;
         self.on_incoming(IncomingLines::clear).await?;
         self.aligned.store(true, Ordering::Relaxed);

@@ -16,8 +16,9 @@ use parking_lot::{Mutex, MutexGuard};
 use tracing::error;
 use wardround_audit::AuditStore;
 use wardround_disk::Disk;
-use wardround_identity::{Digest, Kit, codec};
+use wardround_identity::{Digest, Kit, Role, codec};
 use wardround_ledger::NodeId;
+use wardround_replica::admission::{Folder, Id, Verdict};
 use wardround_replica::{Logs, Mending};
 
 use crate::startup::milestone::Milestones;
@@ -139,27 +140,26 @@ impl ClusterId {
         mark(disk, &id_from(kit, snapshot))
     }
 
-    /// Whether Raft may start, now that the recovery gate has heard enough replicas. It blocks.
-    ///
-    /// `founds` says that none of them has a log, and that this node is the one to draw a new cluster's id. A node that
-    /// has only just got its id is told no, since the gate may have counted the answers of another cluster's nodes.
-    /// So is one whose [`Milestones`] do not allow a start from these logs.
-    pub fn settle(&self, disk: &Disk, kit: &Kit, founds: bool, logs: &Logs) -> io::Result<bool> {
+    /// Gathers the evidence on this disk, now that the recovery gate has heard enough replicas, and acts on the verdict.
+    /// `has_data` says that the folder has audit lines or models. It blocks.
+    pub fn settle(&self, disk: &Disk, kit: &Kit, has_data: bool, logs: &Logs) -> io::Result<Verdict> {
         let mut state = self.state.lock();
         let State { own, hold, heard } = &mut *state;
-        let Some(Claim { id, .. }) = own.clone() else {
-            if logs.is_new && self.milestones.allow(None, logs) && founds && heard.is_empty() {
-                (*own, *hold) = (Some(Claim { id: draw(kit), is_running: false }), Hold::Unmarked);
-            }
-            return Ok(false);
+        let held = own.as_ref().map(|own| own.id.clone());
+        let first = kit.nodes.iter().filter(|node| node.voter).map(|node| Role::Node { id: node.id }).min();
+        let id = match &held {
+            None => Id::Missing { may_draw: first == Some(kit.role()) && heard.is_empty() },
+            Some(_) if *hold == Hold::JustBorrowed => Id::JustBorrowed,
+            Some(id) => Id::Held(id),
         };
-        if *hold == Hold::JustBorrowed {
+        let verdict = self.milestones.judge(Folder { id, has_data, ..Folder::default() }, logs);
+        if let Id::JustBorrowed = id {
             *hold = Hold::Borrowed;
-            return Ok(false);
         }
-        if !self.milestones.allow(Some(&id), logs) {
-            return Ok(false);
+        if verdict == Verdict::Found {
+            (*own, *hold) = (Some(Claim { id: draw(kit), is_running: false }), Hold::Unmarked);
         }
+        let (Verdict::Start, Some(id)) = (&verdict, held) else { return Ok(verdict) };
         if *hold != Hold::Marked {
             *hold = Hold::Unmarked;
             MutexGuard::unlocked(&mut state, || mark(disk, &id))?;
@@ -167,7 +167,7 @@ impl ClusterId {
         (state.own, state.hold) = (Some(Claim { id: id.clone(), is_running: true }), Hold::Marked);
         drop(state);
         self.milestones.note_start(disk, kit, id, logs)?;
-        Ok(true)
+        Ok(verdict)
     }
 
     /// The value of [`HEADER`] in this node's requests and responses.

@@ -5,7 +5,6 @@
 pub mod addresses;
 pub mod archive;
 pub mod backup;
-pub(crate) mod data_folder;
 pub mod leave;
 mod moves;
 pub mod readiness;

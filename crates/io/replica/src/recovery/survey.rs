@@ -11,8 +11,8 @@ use wardround_planted::{Bug, is_planted};
 use super::claim::Evidence;
 use crate::peers::wire::Answer;
 use crate::store::{Claim, Position};
-use crate::types::{LogId, first_log_id};
-use crate::{Members, NodeId};
+use crate::types::{LogId, MAX_COMMANDS_PER_ENTRY, first_log_id};
+use crate::{Logs, Members, NodeId, Place};
 
 pub(super) struct Survey {
     me: NodeId,
@@ -27,6 +27,23 @@ pub(super) struct Survey {
 pub(super) struct Losses {
     pub emptied: Vec<NodeId>,
     pub are_most: bool,
+}
+
+impl Losses {
+    /// What the owner is told, if the best log ends with `last`.
+    pub fn beside(self, last: Option<LogId>) -> Logs {
+        let furthest = |last: LogId| Place {
+            term: last.leader_id.term,
+            index: (last.index + 1) * MAX_COMMANDS_PER_ENTRY as u64 - 1,
+        };
+        Logs {
+            is_new: last <= Some(first_log_id()),
+            last: last.map(furthest).unwrap_or_default(),
+            emptied: self.emptied,
+            are_most_lost: self.are_most,
+            trusted_in_term: None,
+        }
+    }
 }
 
 impl Survey {

@@ -26,5 +26,6 @@ fn samples() {
         .binary::<Note>("Note")
         .binary::<Page>("Page")
         .check();
-    assert_every_type_is_sampled(&[messages, records], &["io/replica"], &[]);
+    // The coordinator stores and sends the milestones, so its samples have them.
+    assert_every_type_is_sampled(&[messages, records], &["io/replica"], &["replica::admission::milestone::"]);
 }

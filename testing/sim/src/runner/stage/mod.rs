@@ -119,8 +119,9 @@ impl Stage {
         &self.study.charter.body.name
     }
 
-    /// Enrols the sites and starts the studies, each paused before its first round.
+    /// Founds the cluster, enrols the sites and starts the studies, each paused before its first round.
     pub async fn open_studies(&self) -> anyhow::Result<()> {
+        self.operator.found().await?;
         let sites = (0..self.world.scenario.study.enrolled).into_par_iter().map(|site| self.admit(site));
         for batch in sites.collect::<anyhow::Result<Vec<_>>>()?.chunks(ENROLMENT_BATCH) {
             self.operate(Operation::Enrol(batch.to_vec())).await?;

@@ -1,12 +1,7 @@
-//! A *milestone* is a node's note of the last entry that it applied and that wrote an audit line.
+//! Keeps this node's [`Milestone`] in its kit, which outlives its data folder, and hears those of its peers.
 //!
-//! Each node keeps it in its kit, which outlives its data folder. A node does not start from logs that end before a
-//! milestone. That never holds up a sound cluster, because its best log has every entry that was ever committed.
-//! It does hold up a cluster whose volumes are not mounted, and old copies of a cluster that has since grown or been
-//! restored. No log among those knows what it lacks.
-//!
-//! A kit may have missed entries: it is read-only or a copy, or a power cut took its last notes back. So a majority
-//! with empty folders starts only if each of its milestones is *exact*. Otherwise an operator must accept the loss.
+//! An audit line is what confirms an entry, so the milestone is the last applied entry that wrote one.
+//! [`wardround_replica::admission`] has the rule that uses them.
 
 mod store;
 #[cfg(test)]
@@ -22,12 +17,12 @@ use tracing::{error, warn};
 use wardround_disk::Disk;
 use wardround_identity::{Kit, KitError, Role};
 use wardround_ledger::NodeId;
-use wardround_planted::{Bug, is_planted};
+use wardround_protocol::UNFOUNDED;
+use wardround_replica::admission::{self, Evidence, Folder, Milestone, Objections, Record, Verdict};
 use wardround_replica::{Logs, Place};
 use wardround_threads::blocking;
 
-use self::store::MilestoneStore;
-pub(crate) use self::store::{Milestone, Record};
+use self::store::{MilestoneStore, text_of};
 
 /// Holds the [`Record`] with which the answering node started. Its log shows whatever it has noted since.
 pub const HEADER: HeaderName = HeaderName::from_static("wardround-milestone");
@@ -50,17 +45,6 @@ pub struct Milestones {
     state: Mutex<State>,
 }
 
-/// The nodes whose kits keep this node from starting.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct Objections {
-    /// Their milestones are beyond the best log.
-    pub ahead: Vec<NodeId>,
-    /// They are among a majority with empty folders, and their milestones are not exact.
-    pub unsure: Vec<NodeId>,
-    /// Their milestones are damaged or of another cluster, and too few other kits speak for these logs.
-    pub foreign: Vec<NodeId>,
-}
-
 #[derive(Default)]
 struct State {
     at_start: Record,
@@ -68,8 +52,6 @@ struct State {
     /// What came with each replica's latest answer to Raft.
     heard: BTreeMap<NodeId, Record>,
     objections: Objections,
-    /// The furthest milestone that keeps this node from starting.
-    missed: Option<Milestone>,
     needs_sync: bool,
     has_started: bool,
     has_warned: bool,
@@ -125,13 +107,13 @@ impl Milestones {
             let is_exact = is_unled || state.at_start.is_given_up();
             state.at_start = Record { milestone: Some(beginning.clone()), is_exact, ..Record::default() };
         }
-        state.at_start.follows_a_restore = is_unled;
+        (state.at_start.follows_a_restore, state.at_start.is_told_to_found) = (is_unled, false);
         drop(state);
         if is_unled {
             // Should this node restart before it has copied a restored log, its kit then shows that it has lost nothing.
             self.warn_once_of(self.store.write(kit, &beginning).and_then(|()| kit.sync_milestone()));
         } else if is_newcomer && self.found.as_ref().is_none_or(|it| it.cluster != beginning.cluster) {
-            self.warn_once_of(kit.store_milestone(&beginning.text()).and_then(|()| kit.sync_milestone()));
+            self.warn_once_of(kit.store_milestone(&text_of(&beginning)).and_then(|()| kit.sync_milestone()));
         }
         if accepts_loss(disk)? {
             disk.remove(ACCEPT_LOSS)?;
@@ -171,56 +153,34 @@ impl Milestones {
         self.state.lock().heard.insert(replica, theirs.unwrap_or_default());
     }
 
-    /// Whether the kits that are known show that these logs have all that was confirmed. `cluster` is the id that the
-    /// logs have, which may be none if they are new.
-    pub fn allow(&self, cluster: Option<&str>, logs: &Logs) -> bool {
-        // The bugs that are planted in the rules for growth and removal would otherwise be hidden by this second defence.
-        if [Bug::NoMilestones, Bug::GrowthNotHeld, Bug::FormerReplicasForgotten, Bug::RemovedNodeVotes]
-            .into_iter()
-            .any(is_planted)
-        {
-            return true;
+    /// Takes an operator's order to found a cluster, unless this node has started. Its peers hear of it with its record.
+    pub fn allow_founding(&self) {
+        let mut state = self.state.lock();
+        state.at_start.is_told_to_found = !state.has_started;
+    }
+
+    /// Adds what the kits show to the other evidence, and keeps the verdict's objections for [`Self::objections`].
+    pub fn judge(&self, folder: Folder, logs: &Logs) -> Verdict {
+        let State { at_start, heard, objections, .. } = &mut *self.state.lock();
+        let kits =
+            heard.iter().chain([(&self.this_node, &*at_start)]).map(|(&node, it)| (node, it)).collect();
+        let folder = Folder { is_migrated: self.is_migrated, ..folder };
+        let verdict = admission::judge(&Evidence { node: self.this_node, folder, logs, kits });
+        match &verdict {
+            Verdict::Wait(now) if now != objections => {
+                complain(now, logs);
+                *objections = now.clone();
+            }
+            Verdict::Start | Verdict::Found => *objections = Objections::default(),
+            Verdict::Wait(_) | Verdict::ProbeAgain | Verdict::Refuse => {}
         }
-        let State { at_start, heard, objections, missed, .. } = &mut *self.state.lock();
-        let mut records: BTreeMap<_, _> = heard.iter().map(|(&node, theirs)| (node, theirs)).collect();
-        records.insert(self.this_node, at_start);
-        let cluster = cluster.unwrap_or_default();
-        let beyond: BTreeMap<_, _> =
-            records.iter().filter_map(|(&node, it)| Some((node, it.beyond(cluster, logs)?))).collect();
-        // A cluster that has had no leader, as one that was just restored, has confirmed nothing.
-        let is_sure = |node: &NodeId| {
-            logs.last.term == 0 || records.get(node).is_some_and(|it| it.is_exact_for(cluster))
-        };
-        let mut now = Objections {
-            ahead: beyond.keys().copied().collect(),
-            unsure: logs.emptied.iter().copied().filter(|node| !is_sure(node)).collect(),
-            foreign: foreign_kits(&records, cluster, logs),
-        };
-        // A migration gives a majority the same log. One that is alone may have come from reports that were out of date.
-        if self.is_migrated && logs.last.term == 0 && logs.are_most_lost {
-            now.unsure.push(self.this_node);
-        }
-        // Kits that cannot record a founding would allow another whenever no volume is mounted.
-        if logs.is_new && records.values().all(|it| it.is_read_only) {
-            now.unsure = records.keys().copied().collect();
-        }
-        let is_allowed = now == Objections::default();
-        // This wait needs no operator, since it ends when that replica has copied the restored log.
-        if logs.emptied.iter().any(|node| records.get(node).is_some_and(|it| it.follows_a_restore)) {
-            now.unsure.clear();
-        }
-        *missed = beyond.into_values().max_by_key(|milestone| milestone.place()).cloned();
-        if now != *objections {
-            complain(missed.as_ref(), &now, logs);
-        }
-        *objections = now;
-        is_allowed
+        verdict
     }
 
     /// The replicas that have not answered, of the furthest milestone that keeps this node from starting.
     pub fn silent_replicas(&self) -> Vec<NodeId> {
-        let State { heard, missed, .. } = &*self.state.lock();
-        let replicas = missed.iter().flat_map(|missed| &missed.replicas).copied();
+        let State { heard, objections, .. } = &*self.state.lock();
+        let replicas = objections.missed.iter().flat_map(|missed| &missed.replicas).copied();
         replicas.filter(|id| *id != self.this_node && !heard.contains_key(id)).collect()
     }
 
@@ -241,56 +201,11 @@ impl Milestones {
     }
 }
 
-impl Record {
-    fn of(&self, cluster: &str) -> Option<&Milestone> {
-        self.milestone.as_ref().filter(|it| it.cluster == cluster)
-    }
-
-    fn is_of(&self, cluster: &str) -> bool {
-        self.of(cluster).is_some()
-    }
-
-    /// The milestone, if these logs lack it. An operator who trusts logs from before the latest forced start undoes
-    /// that start, so those need only hold what was confirmed until then.
-    fn beyond(&self, cluster: &str, logs: &Logs) -> Option<&Milestone> {
-        self.of(cluster).filter(|it| {
-            let is_undone = logs.last.history() < it.forced_history()
-                && logs.trusted_in_term.is_some_and(|term| term > it.place().term);
-            logs.last < if is_undone { it.before_forced_start() } else { it.place() }
-        })
-    }
-
-    /// Whether the node may have confirmed something in another cluster than this one.
-    fn is_foreign_to(&self, cluster: &str) -> bool {
-        let has_confirmed = |it: &Milestone| it.cluster != cluster && it.place() > Place::default();
-        self.is_damaged || self.milestone.as_ref().is_some_and(has_confirmed)
-    }
-
-    fn is_given_up(&self) -> bool {
-        self.is_exact && self.milestone.is_none()
-    }
-
-    fn is_exact_for(&self, cluster: &str) -> bool {
-        self.is_given_up() || self.is_exact && self.is_of(cluster)
-    }
-}
-
-/// The nodes whose kits show that another cluster than this one may be the real one.
-///
-/// One such kit forbids a founding, and none forbids the first start of a restored cluster. Afterwards a node that has
-/// missed that start still has such a kit, so they count only if they outnumber the kits of this cluster.
-fn foreign_kits(records: &BTreeMap<NodeId, &Record>, cluster: &str, logs: &Logs) -> Vec<NodeId> {
-    let counts = |it: &Record| it.is_foreign_to(cluster) && (logs.is_new || !it.is_read_only);
-    let foreign = Vec::from_iter(records.iter().filter(|(_, it)| counts(it)).map(|(&node, _)| node));
-    let own = records.values().filter(|it| it.is_of(cluster) || it.is_given_up()).count();
-    if logs.is_new || logs.last.term > 0 && foreign.len() > own { foreign } else { Vec::new() }
-}
-
 pub fn accepts_loss(disk: &Disk) -> io::Result<bool> {
     Ok(disk.list()?.iter().any(|name| name == ACCEPT_LOSS))
 }
 
-fn complain(missed: Option<&Milestone>, Objections { unsure, foreign, .. }: &Objections, logs: &Logs) {
+fn complain(Objections { missed, unsure, foreign, is_unfounded, .. }: &Objections, logs: &Logs) {
     if let Some(missed) = missed {
         error!(
             "the logs of the replicas that answer are old copies: they end at entry {}, but a kit records that the \
@@ -306,12 +221,8 @@ fn complain(missed: Option<&Milestone>, Objections { unsure, foreign, .. }: &Obj
              milestone.json is damaged. Start each replica on its own data folder, with its volume mounted; see \
              \"The kits have served another cluster\" in docs/runbook.md"
         );
-    } else if logs.is_new && !unsure.is_empty() {
-        error!(
-            "every data folder is empty, and no node's kit can be written, so none could show that a cluster was founded \
-             before. If one was, mount the volumes. For a first start, make the kits writable, or put an empty file \
-             `{ACCEPT_LOSS}` in each data folder, and restart the nodes"
-        );
+    } else if *is_unfounded {
+        warn!("{UNFOUNDED}");
     } else if !unsure.is_empty() {
         error!(
             "most replicas have empty data folders, and the kits of the nodes {unsure:?} cannot show that the other logs \

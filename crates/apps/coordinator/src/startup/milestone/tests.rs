@@ -3,6 +3,8 @@ use std::path::PathBuf;
 
 use wardround_identity::{NodeAddress, Root, Terms};
 
+use wardround_replica::admission::Id;
+
 use super::*;
 
 /// The first term after a forced start, and after a later one.
@@ -15,6 +17,14 @@ fn at(term: u64, index: u64) -> Place {
 
 fn ending(term: u64, index: u64) -> Logs {
     Logs { last: at(term, index), ..Logs::default() }
+}
+
+impl Milestones {
+    /// Whether the first replica may start from these logs, or found a cluster if it has no id.
+    fn allow(&self, cluster: Option<&str>, logs: &Logs) -> bool {
+        let id = cluster.map_or(Id::Missing { may_draw: true }, Id::Held);
+        matches!(self.judge(Folder { id, ..Folder::default() }, logs), Verdict::Start | Verdict::Found)
+    }
 }
 
 /// Node 3's kit, data folder and memory.
@@ -127,6 +137,7 @@ fn no_flipped_bit_holds_up_a_peer_or_lets_a_cluster_be_founded() {
         flipped[bit / 8] ^= 1 << (bit % 8);
         fs::write(third.file(), flipped).unwrap();
         let first = third.heard();
+        first.allow_founding();
         assert!(first.allow(Some("ours"), &ending(2, 50)), "bit {bit}");
         assert!(!first.allow(None, &Logs { is_new: true, ..Logs::default() }), "bit {bit}");
     }
@@ -196,4 +207,23 @@ fn a_trusted_disk_undoes_a_forced_start_across_a_power_cut_but_not_the_power_cut
     third.note("ours", at(after_a_power_cut(3), 80));
     assert!(!trusted(FORCED_AGAIN, 70) && !trusted(2, 50));
     assert!(trusted(after_a_power_cut(1), 60));
+}
+
+#[test]
+fn empty_folders_found_a_cluster_only_on_an_order_that_a_running_node_has_had() {
+    let (third, empty) = (Third::new(), Logs { is_new: true, ..Logs::default() });
+    let first = third.heard();
+    assert!(!first.allow(None, &empty) && first.objections().is_unfounded);
+
+    let ordered = third.open();
+    ordered.allow_founding();
+    let hear = |peer: &Milestones| first.hear(3, &HeaderMap::from_iter([(HEADER, peer.header().unwrap())]));
+    hear(&ordered);
+    assert!(first.allow(None, &empty));
+    hear(&third.open());
+    assert!(!first.allow(None, &empty), "a restart forgets the order");
+    ordered.note_start(&third.disk, &third.kit, "ours".into(), &empty).unwrap();
+    ordered.allow_founding();
+    hear(&ordered);
+    assert!(!first.allow(None, &empty), "a node that has started keeps no order");
 }

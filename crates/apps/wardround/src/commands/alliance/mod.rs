@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde_json::json;
 use wardround_identity::{
-    Kit, Name, NodeAddress, PublicKey, Role, Root, Rotation, RoundTrip, Signed, Terms, Time,
+    FoundingTicket, Kit, Name, NodeAddress, PublicKey, Role, Root, Rotation, RoundTrip, Signed, Terms, Time,
 };
 use wardround_migration::backup;
 use wardround_program::files::{self, NewFile};
@@ -115,10 +115,16 @@ pub fn run(command: Command, output: Output) -> Result<()> {
             let kit = issue(role, name, url, &grant)?;
             kit.save(&out)?;
             let (name, end) = (kit.name(), kit.membership().body.not_after);
-            let text = format!(
+            let mut text = format!(
                 "{} is the kit of {name}, a member until {end}. It holds a private key.",
                 out.display()
             );
+            if let (Staff::Operator, Some(ticket)) = (role, FoundingTicket::find_in(&grant.root, Time::now()))
+            {
+                ticket.move_to(&out)?;
+                text +=
+                    "\nIt is the first operator's kit, so its first command to the nodes founds the cluster.";
+            }
             output.print(json!({ "membership": kit.membership().body }), text)
         }
         Command::RotateKey { root, nodes, checkpoint, out } => {
@@ -165,6 +171,7 @@ fn create(
     let mut root = Root::generate(nodes);
     root.round_trip = round_trip;
     root.save(dir)?;
+    FoundingTicket::create_in(dir, Time::now())?;
     let (key, dir) = (root.public(), dir.display());
     let text = format!(
         "The alliance's root key is {key}.\nKeep {dir} offline, with a copy in a second place: nothing can replace it."

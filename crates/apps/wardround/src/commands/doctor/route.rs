@@ -85,7 +85,7 @@ pub async fn check(kit: &Kit, timeout: Duration) -> (Vec<Finding>, Option<Status
         }
         findings.extend(skews.into_iter().flatten().min_by_key(|skew| skew.size).map(judge_clock));
         // It asks for the status only. A poll would make the site count as online, and get it invited.
-        let answer = Client::new(kit).with_timeout(timeout).status().await;
+        let answer = Client::new(kit).with_timeout(timeout).with_ticket(kit.founding_ticket()).status().await;
         findings.push(standing(kit, &answer));
         status = answer.ok();
     }

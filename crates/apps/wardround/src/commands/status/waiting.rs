@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use futures::future::join_all;
 use serde::Serialize;
 use wardround_client::{Client, Node};
-use wardround_protocol::{NewestFile, Recovery};
+use wardround_protocol::{NewestFile, Recovery, UNFOUNDED};
 
 #[derive(Serialize)]
 pub struct Waiting {
@@ -35,7 +35,9 @@ impl Waiting {
             [&it.waiting_for, &it.kits_ahead, &it.kits_unsure, &it.kits_foreign]
                 .iter()
                 .any(|it| !it.is_empty())
+                || it.unfounded
         };
+        let is_unfounded = answers.iter().any(|answer| answer.unfounded);
         for answer in answers.into_iter().filter(waits) {
             replicas.extend(answer.replicas);
             kits_foreign.extend(answer.kits_foreign);
@@ -52,6 +54,7 @@ impl Waiting {
             None if !of_other_releases.is_empty() => advice_on_releases(&of_other_releases),
             None if !kits_ahead.is_empty() => advice_on_lost_entries(&kits_ahead),
             None if !kits_foreign.is_empty() => advice_on_foreign_kits(&kits_foreign),
+            None if is_unfounded => format!("The cluster waits for an operator: {UNFOUNDED}."),
             None if !kits_unsure.is_empty() => advice_on_empty_folders(&kits_unsure),
             None => advice(&restarted, &silent, &answering, &replicas),
         };
@@ -167,7 +170,7 @@ fn advice_on_empty_folders(kits_unsure: &BTreeSet<u64>) -> String {
         "The cluster waits for an operator: most replicas have empty data folders, and the other disks may lack saved versions. \
          The kit of {nodes} cannot rule that out, as when it is read-only or a copy, or after a reboot or a migration.\n\
          Check that every replica's volume is mounted and that --data names its own folder, and restart it.\n\
-         If those disks are gone for good, or this is the first start of nodes with read-only kits, put an empty file `accept-loss` in the data folder of {nodes}, and restart each. \
+         If those disks are gone for good, put an empty file `accept-loss` in the data folder of {nodes}, and restart each. \
          See \"When most disks are lost\" in docs/runbook.md."
     )
 }

@@ -13,10 +13,12 @@ mod state;
 mod steps;
 mod symmetry;
 
-use stateright::{Checker, HasDiscoveries, Model};
+use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use self::plot::Mishap::{Crash, LostData, Move, MoveBack, PowerLoss, Wipe};
 use self::search::Search;
+use self::state::Cluster;
+use self::steps::Step;
 
 /// The most steps that a search in `make test` may try. Reaching it fails the test, since the search is then not
 /// exhaustive. It keeps a mistake from using up the machine's memory.
@@ -32,6 +34,34 @@ const FIVE_WITH_LEADER: Search = Search::with_leader(5);
 const THREE_BESIDE_A_LOST_DISK: Search = THREE_WITH_LEADER.with_plot(&[&[PowerLoss], &[Wipe], &[Crash]]);
 const FOUR_WITH_A_VOID_WITNESS: Search =
     FOUR_WITH_LEADER.with_claims().with_plot(&[&[Move], &[MoveBack, LostData]]);
+
+impl Model for Search {
+    type State = Cluster;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<Cluster> {
+        vec![self.first_state()]
+    }
+
+    fn actions(&self, cluster: &Cluster, steps: &mut Vec<Step>) {
+        self.steps_in(cluster, steps);
+    }
+
+    fn next_state(&self, cluster: &Cluster, step: Step) -> Option<Cluster> {
+        let mut next = *cluster;
+        next.take(step);
+        (next != *cluster).then_some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        properties::all(self)
+    }
+}
+
+#[test]
+fn milestones_let_no_voter_lead_without_a_committed_entry_however_many_disks_are_old_or_empty() {
+    check_all(MAX_STEPS, &[Search { restarts: 3, ..THREE_WITH_LEADER }.with_milestones()]);
+}
 
 #[test]
 fn the_gate_holds_for_three_voters() {

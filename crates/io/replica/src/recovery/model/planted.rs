@@ -27,6 +27,7 @@ const TRIALS: &[(Bug, &str, Search)] = &[
     (Bug::StaleReplyAccepted, NO_ENTRY_LOST, Search { restarts: 1, delays: 1, ..FIVE_WITH_LEADER }),
     (Bug::RecoveringPeersCount, NO_ENTRY_LOST, Search { restarts: 2, ends_runs: false, ..FIVE_WITH_LEADER }),
     (Bug::LostLogCounts, WAITS_AS_LISTED, Search { restarts: 2, ..THREE_WITH_LEADER }),
+    (Bug::NoMilestones, NO_ENTRY_LOST, Search { restarts: 2, ..THREE_WITH_LEADER }.with_milestones()),
     (Bug::WitnessOfAnyDisk, NO_ENTRY_LOST, Search { restarts: 1, ..THREE_WITH_LEADER }.with_claims()),
     (Bug::FarewellOfAnyDisk, NO_ENTRY_LOST, Search { restarts: 1, ..THREE_WITH_LEADER }.with_claims()),
     (Bug::VoidClaimAccepted, NO_ENTRY_LOST, Search { restarts: 2, ..THREE_WITH_LEADER }.with_claims()),

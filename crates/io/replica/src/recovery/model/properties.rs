@@ -34,6 +34,11 @@ pub fn all(search: &Search) -> Vec<Property<Search>> {
             }),
         ]);
     }
+    if search.has_milestones {
+        properties.push(Property::sometimes("every disk loses a committed entry", |_, cluster: &Cluster| {
+            cluster.history.has_committed > 0 && cluster.each().all(|own| own.disk.log <= Log::FOUNDED)
+        }));
+    }
     if !search.plot.is_empty() {
         properties
             .push(Property::sometimes("the whole plot is played", |search: &Search, cluster: &Cluster| {
@@ -64,13 +69,15 @@ pub fn all(search: &Search) -> Vec<Property<Search>> {
 impl Cluster {
     /// Each committed entry is on some disk, in the log of every leader of a term after its commit, and in the log of every voter that could
     /// be elected next. Looking ahead in this way covers one election more than the search's bound.
+    ///
+    /// With milestones every disk may have lost it, and then nobody may be elected.
     fn keeps_committed_entries(&self) -> bool {
         let History { leader_logs, has_committed, ended, .. } = self.history;
         ended
             || (1..=MAX_TERM).filter(|term| has_committed >> term & 1 == 1).all(|term| {
                 let committed = leader_logs[term];
                 let holds_it = |id: Id| self.voter(id).own.disk.log.contains(committed);
-                self.ids().any(holds_it)
+                (self.has_milestones || self.ids().any(holds_it))
                     && leader_logs[term..].iter().all(|&log| log == Log::EMPTY || log.contains(committed))
                     && self.ids().all(|id| holds_it(id) || !self.could_win(id))
             })

@@ -13,13 +13,14 @@ use super::state::{
     Answered, Cluster, Disk, FIRST_INCARNATION, History, Id, KnownIncarnations, KnownStarts, Log, Message,
     NO_START, REPLACED, Recovery, Role, Subject, Tallied, Term, Voter,
 };
+use crate::admission::{self, Folder, Milestone, Record, Verdict};
 use crate::peers::incarnations::{Incarnations, Starts};
 use crate::peers::link::Known;
 use crate::peers::tally::Tally;
 use crate::peers::wire::{Answer, Farewell, Reply, Request};
 use crate::recovery::claim::Evidence;
 use crate::recovery::progress::{Progress, term_to_enter};
-use crate::recovery::survey::Survey;
+use crate::recovery::survey::{Losses, Survey};
 use crate::store::{Claim, Fingerprint, Note, Position};
 use crate::types::{LogId, Vote};
 use crate::{Members, NodeId};
@@ -80,8 +81,9 @@ impl Disk {
 }
 
 impl Cluster {
-    /// Adds `peer`'s answer to the survey that `me` is making. If it is then complete, returns its valid claim, if any.
-    pub fn note_answer(&mut self, me: Id, peer: Id) -> Option<Option<Claim>> {
+    /// Adds `peer`'s answer to the survey that `me` is making. If it is then complete, returns the verdict on that disk, and
+    /// its valid claim, if any.
+    pub fn note_answer(&mut self, me: Id, peer: Id) -> Option<(Verdict, Option<Claim>)> {
         let (voter, theirs) = (self.voter(me), self.voter(peer));
         let farewell = voter.own.left.map(|(disk, incarnation)| {
             (me.into(), Farewell { incarnation: incarnation.into(), disk: disk.fingerprint() })
@@ -121,11 +123,31 @@ impl Cluster {
 
         let best = survey.best();
         let best = Disk { term: best.term as Term, log: Log::ending_at(best.last, &self.history) };
+        let milestone = voter.own.milestone_heard.max(theirs.own.milestone_at_start);
         let voter = self.voter_mut(me);
-        voter.own.best_heard = best;
+        (voter.own.best_heard, voter.own.milestone_heard) = (best, milestone);
         let about = &mut voter.peers[usize::from(peer)];
         (about.answer, about.farewell.is_shown) = (answered, is_held);
-        survey.is_complete().then(|| survey.claim())
+        survey.is_complete().then(|| (self.judge(me, &survey), survey.claim()))
+    }
+
+    /// Every kit's milestone is exact. Of the peers' only the furthest is kept, since it alone decides.
+    fn judge(&self, me: Id, survey: &Survey) -> Verdict {
+        const CLUSTER: &str = "";
+        let record = |log: Log| {
+            let place = Losses::default().beside(log.last_id()).last;
+            let milestone = Milestone::new(CLUSTER.into(), place, [].into(), [].iter());
+            Record { milestone: Some(milestone), is_exact: true, ..Record::default() }
+        };
+        let voter = self.voter(me);
+        let (own, heard) = (record(voter.own.milestone_at_start), record(voter.own.milestone_heard));
+        let peers = self.ids().filter(|&id| voter.peers[usize::from(id)].answer != Answered::NotYet);
+        admission::judge(&admission::Evidence {
+            node: me.into(),
+            folder: Folder { id: admission::Id::Held(CLUSTER), ..Folder::default() },
+            logs: &survey.losses().beside(survey.best().last.max(voter.own.disk.log.last_id())),
+            kits: peers.map(|id| (id.into(), &heard)).chain([(me.into(), &own)]).collect(),
+        })
     }
 }
 

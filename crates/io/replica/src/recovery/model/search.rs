@@ -1,9 +1,6 @@
 //! The bounds of one search, and the steps that they allow in each state.
 
-use stateright::{Model, Property};
-
 use super::plot::{self, Plot};
-use super::properties;
 use super::state::{Cluster, Id, Message, Subject};
 use super::steps::{Fate, Step};
 
@@ -23,6 +20,8 @@ pub struct Search {
     pub ends_runs: bool,
     /// Whether a process may leave a witness and a farewell behind.
     pub has_claims: bool,
+    /// Whether each leader notes its commit in its kit. Any number of voters may then lose data.
+    pub has_milestones: bool,
     /// The kinds of the restarts, in order. If it is empty, each restart may be of any kind.
     pub plot: Plot,
 }
@@ -38,6 +37,7 @@ impl Search {
             delays: 0,
             ends_runs: true,
             has_claims: false,
+            has_milestones: false,
             plot: &[],
         }
     }
@@ -51,18 +51,21 @@ impl Search {
         Self { has_claims: true, ends_runs: false, ..self }
     }
 
+    /// The runbook's table is about the loss of a minority, so these runs do not end.
+    pub const fn with_milestones(self) -> Self {
+        Self { has_milestones: true, ends_runs: false, ..self }
+    }
+
     /// These runs end with nobody gone.
     pub const fn with_plot(self, plot: Plot) -> Self {
         Self { has_claims: true, restarts: plot::length(plot), plot, ..self }
     }
 }
 
-impl Model for Search {
-    type State = Cluster;
-    type Action = Step;
-
-    fn init_states(&self) -> Vec<Cluster> {
-        let mut cluster = Cluster { has_claims: self.has_claims, ..Cluster::founded(self.voters) };
+impl Search {
+    pub fn first_state(&self) -> Cluster {
+        let Self { has_claims, has_milestones, .. } = *self;
+        let mut cluster = Cluster { has_claims, has_milestones, ..Cluster::founded(self.voters) };
         if self.begins_with_leader {
             cluster.take(Step::Stand(0));
             for to in (1..self.voters).rev() {
@@ -72,10 +75,10 @@ impl Model for Search {
             }
             cluster.history.elections = 0;
         }
-        vec![cluster]
+        cluster
     }
 
-    fn actions(&self, cluster: &Cluster, steps: &mut Vec<Step>) {
+    pub fn steps_in(&self, cluster: &Cluster, steps: &mut Vec<Step>) {
         if cluster.history.ended {
             if self.plot.is_empty() && cluster.each().all(|own| !own.is_gone) {
                 let is_minority = |set: &u8| set.count_ones() as usize <= cluster.minority();
@@ -107,18 +110,6 @@ impl Model for Search {
         steps.extend(self.ends_runs.then_some(Step::End));
     }
 
-    fn next_state(&self, cluster: &Cluster, step: Step) -> Option<Cluster> {
-        let mut next = *cluster;
-        next.take(step);
-        (next != *cluster).then_some(next)
-    }
-
-    fn properties(&self) -> Vec<Property<Self>> {
-        properties::all(self)
-    }
-}
-
-impl Search {
     fn steps_of(&self, cluster: &Cluster, from: Id, may_delay: bool, steps: &mut Vec<Step>) {
         let voter = cluster.voter(from);
         let peers = cluster.ids().filter(|&to| to != from);
@@ -145,6 +136,7 @@ impl Search {
         }
         let own = cluster.voter(voter).own;
         let may_lose_data = own.has_lost_data
+            || self.has_milestones
             || cluster.each().filter(|own| own.has_lost_data).count() < cluster.losses_allowed();
         let mishap = self.plot.iter().copied().flatten().nth(cluster.restarts().into());
         for disk in cluster.disks_of(voter).into_iter().filter(|&disk| may_lose_data || disk == own.disk) {

@@ -23,6 +23,8 @@ pub struct Cluster {
     /// Whether voters have witnesses and say farewell. A start then keeps the incarnations on its disk, and takes a
     /// second round of probes to replace the earlier ones. Other searches leave that out, to reach further.
     pub has_claims: bool,
+    /// Whether a leader notes each commit in its kit. A follower may not have applied it yet, so it notes nothing.
+    pub has_milestones: bool,
     pub voters: [Voter; MAX_VOTERS],
     /// The message that the network is holding back, if any.
     pub delayed: Option<Message>,
@@ -59,6 +61,11 @@ pub struct Own {
     pub recovery: Recovery,
     /// The highest term and the best log that the current round of probes has found.
     pub best_heard: Disk,
+    /// The milestone in its kit, which no restart takes back, and the one with which this process started.
+    pub milestone: Log,
+    pub milestone_at_start: Log,
+    /// The furthest milestone that the current round of probes has found.
+    pub milestone_heard: Log,
     pub restarts: u8,
     /// Whether the voter lost data and has not caught up. The gate assumes that this is only ever true of a minority.
     pub has_lost_data: bool,
@@ -219,7 +226,7 @@ impl Cluster {
 
 impl Voter {
     pub fn forget_answers(&mut self) {
-        self.own.best_heard = Disk::default();
+        (self.own.best_heard, self.own.milestone_heard) = Default::default();
         self.peers
             .iter_mut()
             .for_each(|peer| (peer.answer, peer.farewell.is_shown) = (Answered::NotYet, false));

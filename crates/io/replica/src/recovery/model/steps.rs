@@ -8,6 +8,7 @@ use super::state::{
     Answered, Cluster, Disk, FIRST_INCARNATION, Farewell, Id, Log, Message, NO_START, Own, Recovery, Role,
     Subject, Voter,
 };
+use crate::admission::Verdict;
 use crate::store::Claim;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -159,7 +160,12 @@ impl Cluster {
 
     fn commit(&mut self, id: Id) {
         self.history.has_committed |= 1 << self.voter(id).own.disk.term;
-        self.voter_mut(id).begin(Role::CommittedLeader);
+        let has_milestones = self.has_milestones;
+        let voter = self.voter_mut(id);
+        if has_milestones {
+            voter.own.milestone = voter.own.disk.log;
+        }
+        voter.begin(Role::CommittedLeader);
     }
 
     /// This follows `Gate::probe`. An answer counts only if the peer knows the same incarnations as the round began with.
@@ -168,10 +174,13 @@ impl Cluster {
         self.voter_mut(to).learn(to, ours);
         let theirs = self.voter(to).incarnations;
         self.voter_mut(from).learn(from, theirs);
-        if theirs == ours
-            && let Some(claim) = self.note_answer(from, to)
-        {
-            self.finish_probes(from, claim);
+        if theirs != ours {
+            return;
+        }
+        match self.note_answer(from, to) {
+            Some((Verdict::Start, claim)) => self.finish_probes(from, claim),
+            Some(_) => self.voter_mut(from).forget_answers(),
+            None => {}
         }
     }
 
@@ -219,6 +228,7 @@ impl Cluster {
             own: Own { disk, restarts, has_lost_data, left: before.left, ..Own::default() },
             ..Voter::default()
         };
+        (voter.own.milestone, voter.own.milestone_at_start) = (before.milestone, before.milestone);
         for (peer, before) in voter.peers.iter_mut().zip(peers) {
             peer.farewell = Farewell { in_claim: false, is_shown: false, ..before.farewell };
         }

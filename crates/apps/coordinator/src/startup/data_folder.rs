@@ -8,9 +8,12 @@ use std::path::Path;
 use wardround_disk::Disk;
 use wardround_identity::Digest;
 
-use crate::backup;
 use crate::startup::cluster_id::is_mark;
 use crate::startup::milestone::ACCEPT_LOSS;
+
+/// The files that make a folder a backup.
+pub const BACKUP_LEDGER: &str = "ledger";
+pub const BACKUP_AUDIT: &str = "audit.jsonl";
 
 /// What a node may have written before it has marked its folder, or keeps on a volume of its own.
 const OWN_NAMES: [&str; 8] =
@@ -59,7 +62,7 @@ pub fn holds_a_clusters_data(path: &Path) -> bool {
 }
 
 fn is_a_backup(path: &Path) -> bool {
-    [backup::LEDGER, backup::AUDIT].iter().any(|name| path.join(name).is_file())
+    [BACKUP_LEDGER, BACKUP_AUDIT].iter().any(|name| path.join(name).is_file())
 }
 
 fn is_a_nodes(path: &Path) -> bool {

@@ -11,8 +11,6 @@ use wardround_disk::Disk;
 use wardround_ledger::NodeId;
 use wardround_protocol::ClusterConfig;
 
-use crate::peers::Peers;
-
 const PREFIX: &str = "removed-";
 
 /// What a mark holds, as JSON: a cluster configuration's revision, and its addresses.
@@ -20,22 +18,21 @@ type Mark = (u64, BTreeMap<NodeId, String>);
 
 pub struct Removed {
     disk: Disk,
-    peers: Peers,
     marked: Mutex<BTreeSet<NodeId>>,
 }
 
 impl Removed {
-    /// Shuts out the nodes that earlier boots marked.
-    pub fn open(disk: Disk, peers: Peers) -> io::Result<Self> {
+    pub fn open(disk: Disk) -> io::Result<Self> {
         let marked = disk.list()?.iter().filter_map(|name| name.strip_prefix(PREFIX)?.parse().ok()).collect();
-        peers.note_removed(&marked);
-        Ok(Self { disk, peers, marked: Mutex::new(marked) })
+        Ok(Self { disk, marked: Mutex::new(marked) })
     }
 
-    /// A revoked node must not get the entries that follow, so it is shut out before the disk is waited for.
-    pub fn shut_out(&self, cluster_config: &ClusterConfig) -> io::Result<()> {
+    pub fn marked(&self) -> BTreeSet<NodeId> {
+        self.marked.lock().clone()
+    }
+
+    pub fn mark(&self, cluster_config: &ClusterConfig) -> io::Result<()> {
         let ClusterConfig { revision, addresses, removed, .. } = cluster_config;
-        self.peers.note_removed(removed);
         let mut marked = self.marked.lock();
         for node in removed - &marked {
             self.disk
