@@ -52,7 +52,7 @@ async fn read_log(kit_dir: &Path) -> Result<OwnUploads> {
             Logged::line(line).into_iter().for_each(|line| found.note(line));
             ControlFlow::<()>::Continue(())
         };
-        // The signed log may end at an old checkpoint. A site gets the unsigned one only if a majority finds it current.
+        // This needs no new checkpoint. A site gets the unsigned log only if a majority finds it current.
         match client.each_audit_line(AuditQuery { from: 0, unsigned: true }, read).await {
             Ok(_) => return Ok(found),
             Err(error) => {
