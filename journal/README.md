@@ -585,6 +585,11 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [`study restore` accepted a way back that later needed a waiver of every site's protection](bug-restore-warns-too-late.md)
 - [`task.add` lost the batches of threads and child processes](bug-lost-batches.md)
 
+## Bugs of release 0.5.0 that are fixed
+
+- [Scores stood beside the wrong version, and two commands said what was untrue](bug-figures-beside-the-wrong-version.md)
+- [`report` raised a false alarm of tampering](bug-unsigned-log-looks-cut.md)
+
 ## Bugs that are open
 
 [The README](../README.md#known-issues) sorts these by the harm that they do.

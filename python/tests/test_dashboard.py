@@ -15,6 +15,7 @@ import study
 import wardround
 from alliance import SITES, SMALLEST_STUDY, TRAINER, Alliance, command
 from cluster import TIMEOUT_S, Cluster, wait_for
+from scripted import SMALL_STEPS
 from watched import STUDY, advance, fetch, watched
 
 expect.set_options(timeout=120_000)
@@ -292,3 +293,19 @@ def test_it_shows_the_privacy_budget_that_a_study_has_spent(page, tmp_path):
         page.goto(cluster.start_dashboard())
         expect(page.locator("#epsilon-spent")).to_contain_text(re.compile(r"3\.\d\dof 8, for the hospital"))
         expect(page.locator("#quality")).to_contain_text("Sites send no metrics")
+
+
+def test_scores_stand_beside_the_version_that_they_describe(page, scripted):
+    """Version n has a loss of n + 0.25 at the pooled sites, and of n + 0.75 at the one that is shown."""
+    loss = "task.evaluate(loss=task.version + (0.75 if site == 3 else 0.25), records=100)"
+    scripted.open(f"{SMALL_STEPS}\n{loss}", samples=[100] * 4)
+    scripted.play(2, rounds=2, score_last=True, exact_metrics=True, disclosure={"shown_sites": ["s3"]})
+    scripted.operate("study resume")
+    wait_for(lambda: scripted.status()["finished"], "the scoring round")
+    scripted.start("dashboard", command("dashboard --kit operator"))
+    page.goto(wait_for(lambda: links(scripted), "the dashboard")[0])
+    for words, version in ("kind:saved version:2", 1), ("kind:scored", 2):
+        scores = rf"Scores of version {version}:.*loss {version}\.25 .*At s3 alone:.*loss {version}\.75"
+        expect(search(page, words)).to_have_text([re.compile(scores)], timeout=30_000)
+    rows = scripted.attempt("metrics --kit operator").stdout
+    assert re.search(r"version 2 .* version 1 had:  loss 1\.2500", rows), rows

@@ -3,6 +3,7 @@
 import pytest
 
 from cluster import wait_for
+from scripted import SMALL_STEPS
 from watched import advance, watched
 
 
@@ -38,3 +39,14 @@ def test_it_blames_the_trainers_and_asks_for_no_more_sites_when_every_trainer_fa
 
     text = wait_for(between_aborted_rounds, "two aborted rounds")
     assert cause in text and "needs" not in text, text
+
+
+def test_a_trainer_that_always_fails_is_not_advised_to_train_faster(scripted):
+    scripted.open(f"assert site != 3\n{SMALL_STEPS}", samples=[100] * 4)
+    scripted.play(2, quorum=3, accepted_risks=["changing_sites"])
+    advice = scripted.attempt("roster list --kit operator", check=True).stderr
+    assert (
+        "1 invited site(s) were never counted. They withdrew" in advice and "time-box" not in advice.lower()
+    )
+    terms = " ".join(scripted.attempt("approve charter.json --kit s0", check=True).stdout.split())
+    assert "A reader gets the latest" in terms

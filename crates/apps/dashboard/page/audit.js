@@ -8,6 +8,12 @@ const TONES = { saved: "healthy", accepted: "ready", aborted: "critical", refuse
 const UNSHOWN = new Set(["seq", "at", "kind", "salt", "signature", "signer", "context", "key", "named", "provenance"]);
 /** The later here, the earlier in a line. */
 const FIRST = ["reason", "site", "version", "round"];
+/** These end a line, each under a heading that says whose figures they are. */
+const LAST = {
+  // A round scores the version that it starts from, and not the one that it saves.
+  metrics: (metrics, { kind, version }) => group(`Scores of version ${kind === "saved" ? version - 1 : version}:`, metrics),
+  by_site: (sites) => Object.entries(sites).map(([site, own]) => group(`At ${site} alone:`, own)),
+};
 const LABELS = { auroc: "AUROC", auprc: "AUPRC", not_after: "ends" };
 const UNITS = { millionths: (n) => String(Number((n / 1e6).toPrecision(4))), hundredths: (n) => String(n / 100), ms: duration, s: (n) => duration(1000 * n) };
 const TIMES = new Set(["not_after", "signed_at"]);
@@ -77,8 +83,9 @@ function row(line) {
 function details(object) {
   const isRepeated = (name) => name === "loss_millionths" && "loss" in object;
   const shown = Object.entries(object).filter(([name, value]) => !UNSHOWN.has(name) && !isRepeated(name) && value !== null);
-  const rank = ([name]) => -FIRST.indexOf(name);
+  const rank = ([name]) => (Object.hasOwn(LAST, name) ? 2 : -FIRST.indexOf(name));
   return shown.toSorted((a, b) => rank(a) - rank(b)).flatMap(([name, value]) => {
+    if (Object.hasOwn(LAST, name)) return LAST[name](value, object);
     if (typeof value === "object" && !Array.isArray(value)) return details(value);
     const [label, text] = plain(name, value);
     const shortened = /^[0-9a-f]{64}/.test(text) ? html("span", { title: text }, text.slice(0, 10)) : text;
@@ -86,12 +93,14 @@ function details(object) {
   });
 }
 
+const group = (heading, figures) => html("div", { className: "scores" }, html("small", {}, heading), " ", ...details(figures));
+
 /** The log keeps whole numbers, with the unit in the field's name. This gives the label and the value that a reader expects. */
 function plain(name, value) {
   const [, base = name, unit] = name.match(/^(.*)_(millionths|hundredths|ms|s)$/) ?? [];
   const label = LABELS[base] ?? words(base);
   if (typeof value === "number" && unit) return [label, UNITS[unit](value)];
-  if (name === "loss") return [label, String(Number(value.toPrecision(4)))];
+  if (["loss", "auroc", "auprc"].includes(name)) return [label, String(Number(value.toPrecision(4)))];
   if (TIMES.has(name)) return [label, time(value)];
   return [label, CODES.has(name) ? words(String(value)) : [value].flat().join(", ")];
 }

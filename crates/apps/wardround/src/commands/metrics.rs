@@ -125,10 +125,13 @@ impl fmt::Display for Row {
         let what = if self.version.is_some() { "version" } else { "scored version" };
         let version = self.version.or(self.scored_version).unwrap_or_default();
         write!(f, "{study}: {what} {version:<3} {seconds:>6.1} s  {sites} sites")?;
-        pooled.write_numbers(f)?;
         if *clipped_sites > 0 {
             write!(f, "  ({clipped_sites} clipped)")?;
         }
+        if self.version.is_some() && !(pooled.to_string().is_empty() && self.by_site.is_empty()) {
+            write!(f, "  version {} had:", version.saturating_sub(1))?;
+        }
+        pooled.write_numbers(f)?;
         pooled.write_features(f)?;
         self.by_site.iter().try_for_each(|(site, own)| write!(f, "\n  {site} alone:{own}"))
     }

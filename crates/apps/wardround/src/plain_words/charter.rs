@@ -248,7 +248,8 @@ fn describe_metrics(
     format!(
         "- A hospital sends its loss and histograms of its scores, if its trainer reports them.\n\
          {named}\
-         - These are masked like the update. Every member of the study can read the pooled figures.\n\
+         - These are masked like the update. The study's hospitals, operators and auditors can read the pooled figures of \
+         every round in the audit log. A reader gets the latest.\n\
          - {hidden} The node that unmasks still sees these, and could pass them on.\n\
          - {counts}"
     )

@@ -59,14 +59,28 @@ pub async fn run(session: &Session, study: Option<Name>, only_offline: bool, out
             "{name:width$}  {standing:26}  {online:7}  counted in {counted:4} of {invited:4}  {wasted_min:4} min wasted  {key}  {region}{why}"
         );
     }
-    let left_out =
-        sites.iter().filter(|site| site.participation.invited > 0 && site.participation.counted == 0).count();
-    if left_out > 0 {
-        eprintln!(
-            "{left_out} invited site(s) were never counted. Time-box their training, or raise `inclusion`."
-        );
-    }
+    never_counted(sites.iter().map(|site| site.participation)).for_each(|advice| eprintln!("{advice}"));
     Ok(())
+}
+
+/// A sentence for each cause for which invited sites were never counted.
+fn never_counted(sites: impl Iterator<Item = Participation>) -> impl Iterator<Item = String> {
+    let uncounted = sites.filter(|it| it.invited > 0 && it.counted == 0);
+    let (left_out, others): (Vec<_>, Vec<_>) = uncounted.partition(|it| it.left_out_in_a_row > 0);
+    let causes = [
+        (
+            left_out.len(),
+            "Versions were saved without them while they took part. If they are slow, time-box their training, or raise \
+             `inclusion`",
+        ),
+        (
+            others.len(),
+            "They withdrew or did not answer, or their rounds were aborted. `wardround audit export --site NAME` shows \
+             which, and the log of a site's agent says why it withdrew",
+        ),
+    ];
+    let causes = causes.into_iter().filter(|&(sites, _)| sites > 0);
+    causes.map(|(sites, cause)| format!("{sites} invited site(s) were never counted. {cause}."))
 }
 
 /// A node knows why a site is offline only from the calls that it has had itself, so the latest call to any node counts.
