@@ -1,139 +1,162 @@
-"""Compares rules for the best version on paper, over many studies whose sites come and go.
+"""Compares rules for the best version on paper, over many studies whose sites differ, drop out or lie.
 
 python bench/best_version.py
 
-For each world and rule it prints by how many thousandths the chosen version's loss over all sites exceeds the
-least. `journal/bug-best-of-other-sites.md` describes the rules.
+Each cell is the mean by which the chosen version falls short of the true best, in thousandths of the
+loss or of the AUROC. `journal/votes-for-the-best.md` describes the rules.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
+from multiprocessing import Pool
 
 import numpy as np
+from scipy.stats import norm
+
+ROUNDS, PATIENCE, STUDIES, LEAST_VOTERS = 40, 5, 600, 3
+TIME = np.arange(ROUNDS)
 
 
 @dataclass
-class Figure:
-    sites: frozenset[int]
-    value: float
-    records: float
-    truth: float
-    score: float = 0.0
-    is_measured: bool = False
+class Study:
+    """More is better in all of these. The rows are versions, and the columns sites."""
 
-    def score_of(self, value: float) -> float:
-        return self.score + (value - self.value)
-
-
-# For each version, its score if it is ranked, and whether it uses up patience.
-Scores = Iterator[tuple[float | None, bool]]
+    figures: np.ndarray
+    """NaN at a site that has no case."""
+    cases: np.ndarray
+    is_counted: np.ndarray
+    truth: np.ndarray
+    pooled: Callable[[int, np.ndarray], float]
+    """A version's figure over these sites' records together."""
+    lie: int = 0
+    """With 1, the last site finds each version far better than the best. With -1, it finds each far worse."""
 
 
-def as_they_are(figures: list[Figure]) -> Scores:
-    return ((it.value, True) for it in figures)
+def counted_teams(rng: np.random.Generator, records: np.ndarray, dropouts: float) -> np.ndarray:
+    """A site that drops out takes its team of three with it."""
+    teams = np.minimum(np.argsort(np.argsort(-records)) // 3, max(len(records) // 3, 1) - 1)
+    is_counted = np.zeros((ROUNDS, len(records)), bool)
+    for row in is_counted:
+        while not row.any():
+            row[:] = ~np.isin(teams, teams[rng.random(len(row)) < dropouts])
+    return is_counted
 
 
-def baselines(figures: list[Figure], *, believes_every_rise: bool = False) -> Scores:
-    """The rule of `panel.rs`."""
-    best_at = 0
-    yield 0.0, False
-    for now, new in enumerate(figures[1:], 1):
-        best, earlier = figures[best_at], figures[:now]
-        same = [at for at, it in enumerate(earlier) if it.sites == new.sites]
-        new.is_measured = bool(same) and same[-1] >= best_at
-        score: float | None = None
-        if new.is_measured:
-            score = new.score = figures[same[-1]].score_of(new.value)
-        else:
-            measured = [at for at in range(best_at, now) if figures[at].is_measured or at == best_at]
-            last = figures[measured[-1]]
-            if measured[-1] - 1 in measured and len(new.sites) < len(last.sites):
-                other = figures[measured[-1] - 1]
-                last = other if 2 * abs(other.value - new.value) < abs(last.value - new.value) else last
-            share = last.records / new.records
-            if len(new.sites) > len(last.sites):
-                is_believed = share < 1 and new.value < last.value * share
-            else:
-                is_believed = new.value > last.value * (1 if believes_every_rise else max(1, share))
-            floor = max((best.score + new.value - figures[at].value for at in same), default=-np.inf)
-            new.score = max(floor, last.score_of(new.value) if is_believed else last.score)
-            is_a_sample = len(new.sites) == len(best.sites) >= max(len(it.sites) for it in earlier[-6:])
-            if is_a_sample or not any(it.is_measured for it in earlier[-6:]):
-                score = max(floor, best.score_of(new.value))
-            elif new.score < best.score:
-                score = new.score
-            elif same and len(new.sites) > len(best.sites) and new.score == best.score:
-                score = best.score - 1e-12
-        if score is not None and score < best.score:
-            best_at, new.score = now, score
-        yield score, new.is_measured or (now >= 12 and not any(it.is_measured for it in earlier[-12:]))
+def losses(seed: int, sites: int, dropouts: float) -> Study:
+    """The loss falls from about 1, and then rises at a rate of each site's own."""
+    rng = np.random.default_rng(seed)
+    records, levels = 1000 * rng.lognormal(0, 0.8, sites), 0.6 * rng.lognormal(0, 0.4, sites)
+    rises = TIME[:, None] * rng.uniform(0.001, 0.004) * rng.lognormal(0, 0.7, sites)
+    figures = -(0.4 * np.exp(-TIME / rng.uniform(3, 10))[:, None] + rises + levels)
+    figures += rng.normal(0, 0.003, figures.shape)
+
+    def pooled(version: int, among: np.ndarray) -> float:
+        return np.average(figures[version, among], weights=records[among])
+
+    truth = figures @ records / records.sum()
+    return Study(figures, records, counted_teams(rng, records, dropouts), truth, pooled)
 
 
-def regression(figures: list[Figure]) -> Scores:
-    """Fits a level for each site and a smooth curve of training, as a Gaussian process."""
-    count = 1 + max(max(it.sites) for it in figures)
-    shares = np.array([[(site in it.sites) / len(it.sites) for site in range(count)] for it in figures])
-    values, times = np.array([it.value for it in figures]), np.log(np.arange(len(figures)) + 3)
-    curve = 1 + 0.1 * np.exp(-((times[:, None] - times) ** 2) / 2)
-    whole = curve + 0.09 * shares @ shares.T + 4e-6 * np.eye(len(figures))
-    best_at, best = 0, 0.0
-    for seen in range(1, len(figures) + 1):
-        fit = curve[:seen, :seen] @ np.linalg.solve(whole[:seen, :seen], values[:seen])
-        if (score := best + fit[-1] - fit[best_at]) < best:
-            best_at, best = seen - 1, score
-        yield score, True
+def auroc(is_case: np.ndarray, scores: np.ndarray) -> np.ndarray:
+    cases, others = is_case.sum(), (~is_case).sum()
+    ranks = (scores.argsort().argsort()[..., is_case] + 1).sum(-1)
+    return (ranks - cases * (cases + 1) / 2) / (cases * others or np.nan)
 
 
-def draw(seed: int, rounds: int, count: int, dropouts: float, event: str) -> list[Figure]:
-    """The loss falls from about 1. In a study of 40 rounds it then rises slowly."""
-    rng, time = np.random.default_rng(seed), np.arange(rounds)
-    records, levels = rng.lognormal(0, 0.8, count), 0.6 * rng.lognormal(0, 0.4, count)
-    curve = 0.4 * np.exp(-time / rng.uniform(3, 10)) + rng.uniform(0.001, 0.004) * time * (rounds == 40)
-    start, is_in = rng.integers(2, rounds * 3 // 4), np.ones((rounds, count), bool)
-    away = {"is away": slice(start, start + rng.integers(4, 15)), "joins": slice(start)}
-    away |= dict.fromkeys(["leaves", "is spoiled"], slice(start, None))
-    is_in[away.get(event, slice(0)), 0] = False
-    if event == "is spoiled":
-        curve[start:] += rng.uniform(0.2, 2) * np.exp((start - time[start:]) / 30)
-    for row in is_in:
-        while (stays := row & (rng.random(count) >= dropouts)).sum() < 3:
-            pass
-        row[:] = rng.permutation(count) < count * 3 // 4 if event == "sample" else stays
-    losses = curve[:, None] + levels + rng.normal(0, 0.003, is_in.shape)
-    pooled, truth = (losses * is_in) @ records / (is_in @ records), losses @ records / records.sum()
-    sets = [frozenset(np.flatnonzero(row).tolist()) for row in is_in]
-    return [Figure(*it) for it in zip(sets, pooled, is_in @ records, truth, strict=True)]
+def areas(seed: int, sites: int, dropouts: float, size: int, prevalence: float) -> Study:
+    """Each site scores the same records in every round. The truth is the AUROC on endless new ones."""
+    rng = np.random.default_rng(seed)
+    records = np.maximum(10, size * rng.lognormal(0, 0.8, sites)).astype(int)
+    shares = np.minimum(prevalence * rng.lognormal(0, 0.6, sites), 0.5)
+    gaps = 1.45 * rng.lognormal(0, 0.2, sites) * (1 - 0.7 * np.exp(-TIME / rng.uniform(3, 10)))[:, None]
+    gaps -= TIME[:, None] * rng.uniform(0.004, 0.016) * rng.lognormal(0, 0.7, sites)
+    owner = np.repeat(np.arange(sites), records)
+    is_case, noise = rng.random(len(owner)) < shares[owner], rng.normal(size=(ROUNDS, len(owner)))
+    for version in TIME[1:]:
+        kept = 0.995 - 0.1 * np.exp(-version / 4)
+        noise[version] = kept * noise[version - 1] + np.sqrt(1 - kept**2) * noise[version]
+    scores = noise + gaps[:, owner] * is_case
+    figures = np.array([auroc(is_case[owner == it], scores[:, owner == it]) for it in range(sites)]).T
+
+    def pooled(version: int, among: np.ndarray) -> float:
+        return float(auroc(is_case[among[owner]], scores[version, among[owner]]))
+
+    truth = norm.cdf(gaps / np.sqrt(2)) @ (records * shares) / (records @ shares)
+    return Study(figures, np.bincount(owner, is_case), counted_teams(rng, records, dropouts), truth, pooled)
 
 
-def regret(rule: Callable[[list[Figure]], Scores], figures: list[Figure], patience: int) -> float:
-    best, chosen, waited = np.inf, figures[0], 0
-    for figure, (score, uses_patience) in zip(figures, rule(figures), strict=True):
-        if score is not None and score < best:
-            best, chosen, waited = score, figure, 0
-        elif score is not None and (waited := waited + uses_patience) == patience:
-            break
-    return chosen.truth - min(it.truth for it in figures)
+# Whether the new version beats the best, or None if that stays undecided.
+Rule = Callable[[Study, int, int], bool | None]
 
 
-RULES: dict[str, Callable[[list[Figure]], Scores]] = {
-    "as they are": as_they_are,
-    "believing": partial(baselines, believes_every_rise=True),
-    "baselines": baselines,
-    "regression": regression,
+def as_logged(study: Study, new: int, best: int) -> bool:
+    """Compares figures of different sites. Any site can move a pooled figure as it likes."""
+    figures = [study.pooled(it, study.is_counted[it]) for it in (new, best)]
+    return study.lie > 0 if study.lie and study.is_counted[new, -1] else figures[0] > figures[1]
+
+
+def pooled_twice(study: Study, new: int, best: int) -> bool:
+    figures = [study.pooled(it, study.is_counted[new]) for it in (new, best)]
+    return study.lie > 0 if study.lie and study.is_counted[new, -1] else figures[0] > figures[1]
+
+
+def votes(strength: Callable[[np.ndarray, np.ndarray], np.ndarray], study: Study, new: int, best: int):
+    """`strength` gives each vote a size from 0 to 1, from the site's gain and its cases. A liar's is 1."""
+    gains = study.figures[new] - study.figures[best]
+    ballots = np.sign(gains) * strength(np.abs(gains), study.cases)
+    ballots[-1] = study.lie or ballots[-1]
+    cast = ballots[study.is_counted[new] & ~np.isnan(ballots)]
+    return cast.sum() > 0 if len(cast) >= LEAST_VOTERS else None
+
+
+RULES: dict[str, Rule] = {
+    "as logged": as_logged,
+    "pooled twice": pooled_twice,
+    "votes": partial(votes, lambda gains, cases: 1),
+    "by cases": partial(votes, lambda gains, cases: np.sqrt(np.minimum(cases, 25) / 25)),
+    "graded": partial(votes, lambda gains, cases: np.minimum(gains * cases / 0.2, 1)),
+    "two sizes": partial(votes, lambda gains, cases: np.where(gains * cases >= 0.2, 1, 0.5)),
 }
-WORLDS = [(5, 0.0, event) for event in ("is away", "joins", "leaves", "is spoiled", "sample")]
-WORLDS += [(5, 0.1, "is spoiled"), (5, 0.1, ""), (5, 0.25, ""), (12, 0.1, ""), (12, 0.25, "")]
-WORLDS += [(400, 0.0, "sample")]
+WORLDS = {
+    "Loss, 5 sites": partial(losses, sites=5, dropouts=0),
+    "Loss, 12, dropouts": partial(losses, sites=12, dropouts=0.1),
+    "Loss, 300, dropouts": partial(losses, sites=300, dropouts=0.1),
+    "5 sites, 2 cases each": partial(areas, sites=5, dropouts=0, size=100, prevalence=0.02),
+    "5 sites, 6 cases": partial(areas, sites=5, dropouts=0, size=300, prevalence=0.02),
+    "5 sites, 30 cases": partial(areas, sites=5, dropouts=0, size=300, prevalence=0.1),
+    "12, 2 cases, dropouts": partial(areas, sites=12, dropouts=0.1, size=100, prevalence=0.02),
+    "12, 6 cases, dropouts": partial(areas, sites=12, dropouts=0.1, size=300, prevalence=0.02),
+    "12, 30 cases, dropouts": partial(areas, sites=12, dropouts=0.1, size=300, prevalence=0.1),
+    "60, half a case, dropouts": partial(areas, sites=60, dropouts=0.1, size=50, prevalence=0.01),
+}
+
+
+def shortfall(rule: Rule, study: Study) -> float:
+    """A study that names no best version delivers its last."""
+    best, lost, has_best = 0, 0, False
+    for new in TIME[1:]:
+        wins = rule(study, new, best)
+        if wins is not None:
+            best, lost, has_best = (new, 0, True) if wins else (best, lost + 1, True)
+        if lost == PATIENCE:
+            break
+    return study.truth.max() - study.truth[best if has_best else -1]
+
+
+def row(world: str) -> str:
+    cells = np.zeros((len(RULES), 3))
+    for study in map(WORLDS[world], range(STUDIES)):
+        for column, lie in enumerate([0, 1, -1]):
+            study.lie = lie
+            cells[:, column] += [1000 * shortfall(rule, study) / STUDIES for rule in RULES.values()]
+    return f"{world:32} " + " ".join("{:8.1f} /{:4.0f} /{:4.0f}".format(*cell) for cell in cells)
 
 
 def main() -> None:
-    for rounds, patience in [(40, 5), (15, 99)]:
-        print(f"\n{rounds} rounds, patience {patience:<9}", *(f"{name:>12}" for name in RULES))
-        for world in WORLDS:
-            studies = [draw(seed, rounds, *world) for seed in range(400)]
-            means = [np.mean([regret(rule, it, patience) for it in studies]) for rule in RULES.values()]
-            print(f"{world!s:29}", *(f"{1000 * mean:12.1f}" for mean in means))
+    print(f"{'Honest / liar for / liar against':32}", *(f"{name:>20}" for name in RULES))
+    with Pool(4) as pool:
+        print(*pool.map(row, WORLDS, 1), sep="\n")
 
 
 if __name__ == "__main__":
