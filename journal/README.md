@@ -589,12 +589,16 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 
 - [Scores stood beside the wrong version, and two commands said what was untrue](bug-figures-beside-the-wrong-version.md)
 - [`report` raised a false alarm of tampering](bug-unsigned-log-looks-cut.md)
+- [A FLARE script's training loss counts as the model's loss until its first validation](bug-flare-loss-before-validation.md)
+- [A metric's array that was broadcast by mistake counts as that many records](bug-arrays-taken-for-records.md)
+- [Equal shards that are not declared undercount a site](bug-equal-shards.md)
+- [The adapters changed how a script trains](bug-adapters-change-training.md)
+- [A refusal blamed the wrong cause where no fit exists, and a missing derivative counted as zero](bug-no-fit.md)
 
 ## Bugs that are open
 
 [The README](../README.md#known-issues) sorts these by the harm that they do.
 
-- [A FLARE script's training loss counts as the model's loss until its first validation](bug-flare-loss-before-validation.md)
 - [A blurred loss can be further off than its stated error](bug-blurred-loss.md)
 - [A confined trainer keeps the network, its user's other rights and copies of the kit](bug-trainer-keeps-rights.md)
 - [A contested tensor names the honest site whose update differs](bug-contested-tensor.md)
@@ -609,7 +613,6 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A launcher that relays through pipes carries the unmasked update](bug-launchers-carry-updates.md)
 - [A lying coordinator can save a model that is not the mean](bug-false-mean.md)
 - [A member could add about 40 MB of audit lines a day](bug-member-fills-the-log.md)
-- [A metric's array that was broadcast by mistake counts as that many records](bug-arrays-taken-for-records.md)
 - [A missing site holds a round for a day, or a study of named sums for good](bug-required-site-missing.md)
 - [A named sum can show a single patient](bug-sums-show-patients.md)
 - [A needed holder that withholds its shares is not shut out](bug-unnamed-holders.md)
@@ -651,7 +654,6 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [Benching does not find two poisoners](bug-two-poisoners.md)
 - [Colluders cost one round each](bug-colluders-cost-rounds.md)
 - [During validation, a replica's disk holds a sum that may never be saved](bug-unsaved-sum-on-disk.md)
-- [Equal shards that are not declared undercount a site](bug-equal-shards.md)
 - [Five ways in which milestones failed](bug-milestones-miss-cases.md)
 - [If all updates grow after a lost sum that clipped a site, the study waits for the root](bug-grown-updates-wait.md)
 - [In half precision, or where steps nearly cancel, a step is not within `precision`](bug-format-noise.md)

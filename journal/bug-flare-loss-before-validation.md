@@ -1,15 +1,15 @@
 # A FLARE script's training loss counts as the model's loss until its first validation
 
-**This bug is open** for the rounds before a script's first validation, also after a restart of its trainer. It is fixed for later ones.
-
 **Who found it.** An independent test of the fixes (QM6).
 
 **How it showed.** A script always sent its training's `loss`, and a `val_loss` in every second round. The history mixed the two, and the best version had a validation loss of 0.91, where another had 0.61.
 
 **The cause.** The adapter fell back to `loss` in each round that had no other.
 
-**The fix.** Once a script has sent `val_loss` or `eval_loss`, its `loss` is no longer sent. Rounds without a validation then have no loss.
+**The first fix.** Once a script had sent `val_loss` or `eval_loss`, its `loss` was no longer sent. Rounds without a validation then had no loss.
 
-**What is left.** Until then, the script looks like one whose `loss` is that of the received model, which the manual allows. A cure needs the nodes to keep each figure's kind and rank only like ones, which changes what they store. We have not tried that. Give the training's loss another name, such as `train_loss`.
+That left the rounds before the first validation, and those after each restart: a history of 1.0, 0.8, 0.1, 0.6 and 0.4 made the training's 0.1 the best.
 
-**The tests** are `test_a_training_loss_does_not_stand_in_between_two_validations` and the next, which is expected to fail, in [`test_flare_scoring.py`](../python/tests/test_flare_scoring.py).
+**The fix** in 0.6.0 is a declaration. Only `val_loss`, `eval_loss` or the name that `--loss` gives is the loss, and the site's log names the metrics that it has instead. The adapter's memory of earlier rounds is gone, and so is its mark on a loss of training.
+
+**The tests** are in [`test_flare_scoring.py`](../python/tests/test_flare_scoring.py).

@@ -12,3 +12,5 @@ Each site now also says, under its mask, from which step a metric came, and the 
 **The tests** are `test_a_metric_of_training_does_not_stand_in_for_an_evaluation`, and the last in [`test_figures.py`](../python/tests/test_figures.py).
 
 **The cost.** Such a site is also missing from the metrics that only training returns. A client whose `evaluate` is a stub needs `--no-evaluate` to send those.
+
+**Since 0.6.0** the metrics of training have names of their own, with the prefix `train_`. They cannot mix with an evaluation's, so both rules above, and the test in `test_figures.py`, are gone.

@@ -11,3 +11,5 @@
 **The test** is `test_so_it_does_from_a_generator_of_the_scripts_own`, in [`test_true_epsilon.py`](../python/tests/test_true_epsilon.py).
 
 **The cost.** About 0.1 s in each round with PyTorch loaded, and 0.5 ms for each patient.
+
+**In 0.6.0** we found more state that a fork copies: the `SeedSequence` behind `spawn`, which gave one distinct number among 20 gradients, the spare normal value of a `RandomState`, subclasses, objects hidden by `gc.freeze`, and PyTorch's generators in a long list or in a container that the collector does not track. All get new seeds now, and a script with over 32 generators is refused, where it had only a warning. The tests are in [`test_seeds.py`](../python/tests/test_seeds.py).

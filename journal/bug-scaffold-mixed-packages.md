@@ -9,3 +9,5 @@
 **The fix.** The old file is read. A site that has really lost its control makes every site's note negative, so an old package fails before it uses the noise.
 
 **The test** is `python/tests/test_scaffold_upgrade.py`. The fix costs nothing.
+
+**Since 0.6.0** a site makes only its own note negative, because programs are upgraded together. The old file is still read.

@@ -1739,3 +1739,15 @@ A new test that the script `revoked-in-a-batch` reaches its path in all four see
 ## Founding by an operator
 
 `test_nodes_whose_kits_were_never_writable_found_no_second_cluster` expects the advice "only an operator founds" in place of that on read-only kits, whose rule is gone. Its helper no longer writes `accept-loss` for the first start. The milestone test of flipped bits now gives the order to found, or it would pass for the wrong reason. The simulators, `dev` and the rigs give that order before they enrol sites, which shifts the events of each seed.
+
+## Declarations in place of the package's guesses
+
+These have had no second reader yet.
+
+| Test | Change |
+|---|---|
+| `test_ranks.py`, `ranks_site.py` | Scripts without shards pass `sharded=False`. One test of the refusal replaces the two of equal shards, one of which was expected to fail. |
+| `test_one_hot_labels_are_not_taken…` | It is now `test_a_table_of_labels_is_refused…`, and refuses every table, where it demanded that one was taken. |
+| `test_one_flare_sites_training_loss_is_not_pooled…`, and `test_a_metric_that_some_sites_take_from_training…` | Deleted with the mark that they tested. `test_nor_does_it_before_the_first_validation` and `test_a_metric_of_training_does_not_stand_in…` now demand that no site sends such a figure under that name. |
+| `test_other_clients.py` | Training's metrics have the prefix `train_`, the site has its kit's name, and an app that forgets its state declares that. |
+| `test_scaffold_upgrade.py` | Only the site's own note must be negative, since no old package runs beside it. |

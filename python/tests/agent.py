@@ -17,7 +17,7 @@ class Agent:
     def __init__(self, command: list[str]) -> None:
         ours, theirs = socket.socketpair()
         ours.settimeout(300)
-        environment = {**os.environ, "WARDROUND_TRAINER": "1"}
+        environment = {**os.environ, "WARDROUND_TRAINER": "1", "WARDROUND_SITE": "mercy"}
         with ours, theirs:
             self.process = subprocess.Popen(command, stdin=theirs, env=environment)
             self.stream = ours.makefile("rwb")

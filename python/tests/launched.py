@@ -10,7 +10,7 @@ from cluster import TIMEOUT_S
 
 LOOP = """
 import wardround
-for task in wardround.connect(samples=1):
+for task in wardround.connect(samples=1, sharded=False):
     task.submit({name: array + 0.25 for name, array in task.weights.items()})
 """
 TORCHRUN = [sys.executable, "-m", "torch.distributed.run", "--nproc-per-node=2", "--local-addr=127.0.0.1"]

@@ -71,7 +71,7 @@ def with_transformers(model):
 if __name__ == "__main__":
     model = Net()
     train = globals()[f"with_{sys.argv[1]}"](model)
-    for task in wardround.connect(samples=len(RECORDS)):
+    for task in wardround.connect(samples=len(RECORDS), sharded=False):
         model.load_state_dict(task.state_dict())
         task.evaluate(loss=model(**torch.utils.data.default_collate(RECORDS))["loss"], records=len(RECORDS))
         train(task)

@@ -1,6 +1,5 @@
 """The ready-made algorithms refuse records that they would misread, and name the cause. These run alone."""
 
-import contextlib
 import sys
 import types
 
@@ -10,7 +9,6 @@ import pytest
 import xgboost
 
 import wardround
-from known_issue import known_issue, promise
 from wardround._metrics import measure
 from wardround._records import to_floats
 from wardround.algorithms import regression, table_one, trees
@@ -32,6 +30,8 @@ MISTAKES = {
     "text": (FRAME.assign(pulse="high"), LABELS, "`pulse` must hold numbers"),
     "masked label": (X, np.ma.array(LABELS, mask=IS_LAST), "outcome is missing"),
     "NA label": (X, pd.Series(LABELS, dtype="boolean").mask(IS_LAST), "outcome is missing"),
+    "labels of 1 and 2": (X, LABELS + 1, "neither 0 nor 1"),
+    "infinite": (FRAME.assign(age=np.inf), LABELS, "`age` has infinite"),
     "one label": (X, [1], "each of the 40 records"),
     "shuffled labels": (FRAME, pd.Series(LABELS)[::-1], "another order"),
     "shuffled beside a dictionary": (dict(FRAME), pd.Series(LABELS)[::-1], "another order"),
@@ -154,20 +154,46 @@ def test_times_and_events_in_different_orders_are_refused():
         regression.cox(X, pd.Series(DAYS), pd.Series(LABELS)[::-1])
 
 
-def test_one_hot_labels_are_not_taken_for_twice_the_records():
+def test_a_table_of_labels_is_refused_by_its_shape_whatever_a_site_has_in_it():
     sign({"model": {"w": np.zeros(2)}})
     task, one_hot = next(wardround.connect(samples=40)), np.eye(2)[LABELS]
-    for labels in one_hot, one_hot.T:
-        with pytest.raises(ValueError, match="one-hot"):
+    rare_findings = np.eye(40, 3)
+    for labels in one_hot, one_hot.T, rare_findings, np.zeros((40, 3)):
+        with pytest.raises(ValueError, match=r"labels\[:, 1\].*labels.ravel"):
             task.evaluate(labels, np.full(labels.shape, 0.5))
-    task.evaluate(LABELS.reshape(4, 10), np.full((4, 10), 0.5))
+    task.evaluate(rare_findings.ravel(), np.full((120, 1), 0.5))
 
 
-@known_issue("arrays-taken-for-records")
-def test_a_comparison_that_was_broadcast_is_not_taken_for_more_records():
-    with contextlib.suppress(ValueError):
-        figures = measure("accuracy", {"kind": "mean"}, LABELS[:, None] == LABELS, 40)
-        promise(figures["value"] == 1, f"right guesses have {figures}")
+@pytest.mark.parametrize("kind", ["mean", "feature"])
+def test_a_comparison_that_was_broadcast_is_not_taken_for_more_records(kind):
+    with pytest.raises(ValueError, match=r"shape \(40, 40\).*ravel"):
+        measure("accuracy", {"kind": kind}, LABELS[:, None] == LABELS, 40)
+    assert measure("accuracy", {"kind": kind}, np.ones((40, 1)), 40)["records"] == 40
+
+
+@pytest.mark.parametrize("gap", [pd.NA, np.ma.masked, None, np.nan])
+def test_a_missing_total_is_not_taken_for_zero(gap):
+    assert measure("alarms", {"kind": "sum"}, gap, 40) is None
+    with pytest.raises(ValueError, match="must hold counts"):
+        measure("cells", {"kind": "histogram", "shape": [2]}, [3, gap], 40)
+    sign({"train": False, "sums": {"n": {"limit": 9}}})
+    with pytest.raises(ValueError, match="`n` has NaN"):
+        for task in wardround.connect(samples=1):
+            task.add(n=gap)
+            task.submit()
+
+
+@pytest.mark.parametrize("gap", [pd.NA, np.ma.masked, None, np.nan])
+@pytest.mark.parametrize("part", ["score", "Hessian", "log-likelihood"])
+def test_nor_is_a_missing_derivative(part, gap):
+    sign(regression.terms(1))
+    own = {"score": 1.0, "Hessian": 2.0, "log-likelihood": 0.0} | {part: gap}
+    with pytest.raises(ValueError, match=f"{part} is missing"):
+        regression.newton(
+            lambda _: ([own["score"]], [[own["Hessian"]]]),
+            samples=9,
+            log_likelihood=lambda _: own["log-likelihood"],
+        )
 
 
 def test_a_series_trains_alone_on_its_first_run():

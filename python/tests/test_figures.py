@@ -178,18 +178,3 @@ for name, count in cases.items():
     assert [name for name in names if row[name] is not None] == names[-len(CODES) :]
     for index, (rare, usual) in enumerate(CODES):
         assert (row[f"many-{index}"] - usual) / (rare - usual) == pytest.approx(210 / 1023, abs=0.04)
-
-
-@pytest.mark.parametrize(("evaluating", "shown"), [(0, 0.95), (2, None), (3, 0.7)])
-def test_a_metric_that_some_sites_take_from_training_and_others_from_evaluation_is_withheld(
-    scripted, evaluating, shown
-):
-    scripted.open(f"""
-        from wardround.flower._common import report, report_training
-        report(task, dict(accuracy=0.7) if site < {evaluating} else dict(), 900)
-        report_training(task, dict(accuracy=0.95), 900, lacks_records=False)
-        new["w"] += 1e-3 * draw(1000, site)
-    """)
-    scripted.play(1, metrics={"accuracy": "mean"}, exact_metrics=True)
-    figure = scripted.status()["metrics"]["named"]["accuracy"]
-    assert (figure and figure["mean"]["value"]) == pytest.approx(shown)

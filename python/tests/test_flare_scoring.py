@@ -6,7 +6,6 @@ import pytest
 
 from alliance import command
 from cluster import TIMEOUT_S
-from known_issue import known_issue, promise
 from test_other_clients import flare_site
 
 FLARE_CLIENT = """
@@ -42,20 +41,20 @@ def test_a_flare_site_that_only_scores_has_a_figure(mishaps, frameworks_python):
 def test_a_flare_site_with_one_sample_is_told_why_and_still_takes_part(
     frameworks_python, model, tmp_path, capfd
 ):
-    body = "flare.init(); flare.send(flare.FLModel(params=flare.receive().params, metrics={'loss': 0.5}))"
+    body = "flare.init(); flare.send(flare.FLModel(params=flare.receive().params, metrics={'val_loss': 0.5}))"
     with flare_site(body, frameworks_python, tmp_path) as agent:
         agent.give(model)
-        assert [agent.receive()["kind"] for _ in range(3)] == ["evaluation", "metric", "update"]
+        assert [agent.receive()["kind"] for _ in range(2)] == ["evaluation", "update"]
     assert "--records" in capfd.readouterr().err
 
 
-def losses_sent(rounds: list[dict], python: str, model, folder) -> list[float]:
+def losses_sent(rounds: list[dict], python: str, model, folder, *options: str) -> list[float]:
     """Each of `rounds` has the script's metrics."""
     body = (
         "flare.init(); m = flare.receive(); flare.send(flare.FLModel(params=m.params, metrics=m.meta['m']))"
     )
     losses = []
-    with flare_site(body, python, folder) as agent:
+    with flare_site(body, python, folder, *options) as agent:
         for metrics in rounds:
             agent.give(model, {"m": metrics})
             while (message := agent.receive())["kind"] != "update":
@@ -68,26 +67,16 @@ def test_a_training_loss_does_not_stand_in_between_two_validations(frameworks_py
     assert losses_sent(rounds, frameworks_python, model, tmp_path) == [0.9, 0.8]
 
 
-@known_issue("flare-loss-before-validation")
 def test_nor_does_it_before_the_first_validation(frameworks_python, model, tmp_path):
     sent = losses_sent([{"loss": 0.2}, {"loss": 0.1, "val_loss": 0.8}], frameworks_python, model, tmp_path)
-    promise(sent == [0.8], f"the history has the losses {sent}")
+    assert sent == [0.8]
 
 
-@pytest.mark.parametrize(("validating", "shown"), [(0, 0.1123), (2, None), (3, 0.6123)])
-def test_one_flare_sites_training_loss_is_not_pooled_with_the_others_validation(
-    mishaps, frameworks_python, validating, shown
+def test_a_loss_of_another_name_is_sent_once_it_is_declared_and_named_until_then(
+    frameworks_python, model, tmp_path, capfd
 ):
-    metrics = f"dict(loss=0.1123) | (dict(val_loss=0.6123) if site < {validating} else dict())"
-    client = FLARE_CLIENT.replace('{"val_loss": 0.3123 + site / 7}', metrics).replace("(site > 0) * ", "")
-    mishaps.write("client.py", client)
-    mishaps.start_nodes()
-    mishaps.enrol_sites(["a", "b", "c"])
-    mishaps.start_study(invite=3, quorum=3, max_samples=5000)
-    for number, site in enumerate("abc"):
-        mishaps.run(f"approve charter.json --kit {site}")
-        trainer = f"{frameworks_python} -m wardround.flare --samples 300 --site-name {number} client.py"
-        mishaps.start(site, command(f"site --kit {site} --state {site}.state -- {trainer}"))
-    mishaps.wait_for_version(1)
-    loss = (mishaps.status()["metrics"] or {}).get("loss")
-    assert loss == (shown and pytest.approx(shown, abs=0.01))
+    rounds = [{"loss": 0.2, "VAL_LOSS": 0.9}]
+    assert losses_sent(rounds, frameworks_python, model, tmp_path) == []
+    log = capfd.readouterr().err
+    assert "VAL_LOSS" in log and "name it with --loss" in log
+    assert losses_sent(rounds, frameworks_python, model, tmp_path, "--loss", "VAL_LOSS") == [0.9]

@@ -39,7 +39,7 @@ def test_ranks_of_torchrun_train_together_if_only_the_first_loops(model):
     Path("train.py").write_text("""
 import torch, torch.distributed as dist, wardround
 dist.init_process_group("gloo")
-tasks = wardround.connect(samples=1)
+tasks = wardround.connect(samples=1, sharded=False)
 while True:
     task = next(tasks, None) if dist.get_rank() == 0 else None
     shared = [task and task.state_dict()]

@@ -85,8 +85,7 @@ def test_only_the_metrics_that_the_study_names_are_passed_on(kind, frameworks_py
         _, metric, _ = agent.receive(), agent.receive(), agent.update()
         agent.finish()
     expected = {"value": pytest.approx(accuracy), "records": task.RECORDS}
-    origin = {"is_from_training": False} if "flower" in " ".join(COMMANDS[kind]) else {}
-    assert (metric["name"], metric["measurement"]) == (name, expected | origin)
+    assert (metric["name"], metric["measurement"]) == (name, expected)
 
 
 def test_a_flare_script_that_is_launched_once_keeps_its_momentum(frameworks_python, first):
@@ -129,21 +128,20 @@ def flower_site(client: str, python: str) -> Agent:
     return Agent.running(f"{FLOWER_APP}\nwardround.flower.run({client}, samples=1)", python)
 
 
-def test_a_flower_app_may_use_lists_and_its_state_does_not_outlast_a_round(frameworks_python, model, capfd):
+def test_a_flower_app_may_use_lists_and_its_state_may_be_forgotten(frameworks_python, model):
     script = """
         def step(content, context):
             assert not context.state and content["config"]["server-round"] == 4
             context.state["kept"] = content["arrays"]
             w, b = content["arrays"].to_numpy_ndarrays()
             return RecordDict({"weights": ArrayRecord([w + content["config"]["steps.w"], b + 2])})
-        wardround.flower.run(training(step), samples=1)
+        wardround.flower.run(training(step), samples=1, state="forget")
     """
     with Agent.running(FLOWER_APP + textwrap.dedent(script), frameworks_python) as agent:
         for _ in range(2):
             agent.give(model, {"steps": {"w": 1}})
             assert agent.update().tolist() == [2, 1, 1, 1, 1]
         agent.finish()
-    assert capfd.readouterr().err.count("context.state is emptied") == 1
 
 
 def test_a_flower_apps_mods_and_lifespan_run(frameworks_python, model, capfd):
@@ -208,18 +206,18 @@ def test_a_flower_metric_that_is_a_list_is_not_averaged_into_one_number(framewor
         wardround.flower.run(app, samples=90)
     """
     with Agent.running(FLOWER_APP + textwrap.dedent(script), frameworks_python) as agent:
-        agent.give(model, metrics={"recall": "mean", "single": "mean"})
+        agent.give(model, metrics={"train_recall": "mean", "train_single": "mean"})
         metric = agent.receive()
-        expected = {"value": 0.5, "records": 90, "is_from_training": True}
-        assert (metric["name"], metric["measurement"]) == ("single", expected)
+        expected = {"value": 0.5, "records": 90}
+        assert (metric["name"], metric["measurement"]) == ("train_single", expected)
         agent.update()
         agent.finish()
-    assert "`recall`, which is a list" in capfd.readouterr().err
+    assert "`train_recall`, which is a list" in capfd.readouterr().err
 
 
-def flare_site(body: str, python: str, folder: Path) -> Agent:
+def flare_site(body: str, python: str, folder: Path, *options: str) -> Agent:
     (folder / "client.py").write_text(f"import nvflare.client as flare\n{textwrap.dedent(body)}")
-    return Agent([python, "-m", "wardround.flare", "--samples", "1", str(folder / "client.py")])
+    return Agent([python, "-m", "wardround.flare", "--samples", "1", *options, str(folder / "client.py")])
 
 
 def test_a_flare_script_may_use_numpy_send_differences_and_loop_for_ever(frameworks_python, model, tmp_path):
@@ -263,7 +261,7 @@ def test_each_round_of_a_flare_script_has_a_new_process_and_none_starts_after_th
         multiprocessing.set_start_method("spawn")
         assert not hasattr(np, "kept")
         np.kept = flare.init()
-        assert flare.system_info()["site_name"] == "site-1"
+        assert flare.system_info()["site_name"] == "mercy"
         print("loaded", file=open("{tmp_path}/notes", "a"), flush=True)
         evaluate = flare.evaluate(lambda model=None: 0.5)
         train = flare.train(lambda model=None: flare.FLModel(params={{"b": model.params["b"] + 1}}))
@@ -322,4 +320,7 @@ def test_a_metric_of_training_does_not_stand_in_for_an_evaluation(
     """
     with Agent.running(script, frameworks_python) as agent:
         agent.give(model, metrics={"accuracy": "mean"})
-        assert agent.receive()["kind"] == ("update" if evaluates else "metric")
+        agent.update()
+        agent.give(model, metrics={"accuracy": "mean", "train_accuracy": "mean"})
+        assert agent.receive()["name"] == "train_accuracy"
+        agent.update()

@@ -16,7 +16,6 @@ import ranks_site
 import wardround
 from agent import Agent
 from cluster import TIMEOUT_S
-from known_issue import known_issue, promise
 from launched import PIPED, TORCHRUN, dev
 from wardround._link import Link
 from wardround._meeting import call_first_rank
@@ -201,7 +200,7 @@ def test_scaffold_refuses_shards_before_it_spoils_a_version(model):
 def test_scaffold_keeps_the_control_that_was_counted_if_ranks_share_its_folder(model):
     script = """
         from wardround.algorithms import scaffold
-        for task in wardround.connect(samples=1):
+        for task in wardround.connect(samples=1, sharded=False):
             for turn in range(3):
                 if turn == rank:
                     scaffold.correction(task, [1 + rank], samples=1, site=0, folder="controls")
@@ -219,7 +218,7 @@ def test_a_child_of_rank_0_may_submit_sums_before_the_other_ranks_have_come(mode
     script = """
         if rank:
             barrier(60)
-        for task in wardround.connect(samples=1):
+        for task in wardround.connect(samples=1, sharded=False):
             if rank == 0:
                 task.add(total=7)
                 with multiprocessing.Pool(1) as pool:
@@ -234,7 +233,7 @@ def test_a_child_of_rank_0_may_submit_sums_before_the_other_ranks_have_come(mode
 
 
 def test_ranks_that_declare_different_samples_are_told_about_shards(model):
-    with ranks("for task in wardround.connect(samples=10 + rank): barrier()") as agent:
+    with ranks("for task in wardround.connect(samples=10 + rank, sharded=False): barrier()") as agent:
         [refusal] = [it for it in map(json.loads, agent.stream) if it["kind"] != "ready"]
         assert "sharded=True" in refusal["message"]
 
@@ -290,37 +289,16 @@ def test_ranks_must_agree_on_each_trained_tensor(model, mistake, named):
         agent.finish()
 
 
-def test_equal_shards_that_show_in_the_labels_must_be_declared(model):
-    script = """
-        for task in wardround.connect(samples=4):
-            barrier()
-            task.evaluate(np.arange(4) <= rank, np.full(4, 0.5))
-            task.submit(moved(task))
-    """
-    with ranks(script) as agent:
-        agent.give(model)
-        assert "pass sharded=True" in agent.receive()["message"]
-        agent.finish()
-
-
-@known_issue("equal-shards")
-def test_equal_shards_that_are_not_declared_do_not_undercount_the_site(model):
-    script = """
-        shard = np.arange(12)[rank::3]
-        for task in wardround.connect(samples=len(shard)):
-            barrier()
-            task.submit(moved(task))
-    """
-    with ranks(script) as agent:
-        agent.give(model)
-        kind, samples = agent.receive()["kind"], agent.receive()["samples"]
-        promise(kind != "update" or samples == 12, f"12 records were counted as {samples}")
+def test_ranks_that_do_not_say_whether_they_have_shards_are_refused_before_the_first_round(capfd):
+    with ranks("for task in wardround.connect(samples=len(np.arange(12)[rank::3])): barrier()") as agent:
+        assert agent.stream.read() == b""
+    assert "Pass sharded=True if" in capfd.readouterr().err
 
 
 def test_all_ranks_stop_at_the_same_batch_when_time_is_up_or_the_round_is_cancelled(model):
     """One that went on would wait at the barrier for ever."""
     script = """
-        for task in wardround.connect(samples=1):
+        for task in wardround.connect(samples=1, sharded=False):
             barrier()
             task.report(started=1)
             while not (task.should_stop if task.round % 4 else task.cancelled):
@@ -450,7 +428,7 @@ def test_a_rank_with_more_batches_is_answered_while_the_others_wait_for_it(model
 )
 def test_a_rank_that_dies_withdraws_the_site_although_rank_0_has_submitted_and_hangs(model, death, told):
     script = f"""
-        for task in wardround.connect(samples=1):
+        for task in wardround.connect(samples=1, sharded=False):
             barrier()
             if rank < 2:
                 task.submit(moved(task))
@@ -466,7 +444,7 @@ def test_a_rank_that_dies_withdraws_the_site_although_rank_0_has_submitted_and_h
 @pytest.mark.parametrize("lag_s", [0, 0.3])
 def test_a_rank_that_dies_after_its_part_costs_no_round(model, lag_s):
     script = f"""
-        for task in wardround.connect(samples=1):
+        for task in wardround.connect(samples=1, sharded=False):
             barrier()
             if rank == 2:
                 time.sleep({lag_s})

@@ -1,4 +1,4 @@
-"""A SCAFFOLD study of release 0.4.0 goes on while the sites upgrade their packages one by one."""
+"""A SCAFFOLD study of release 0.4.0 goes on with the controls that its sites have stored."""
 
 import os
 from types import SimpleNamespace
@@ -47,7 +47,7 @@ def test_even_a_control_from_near_the_optimum_goes_if_its_site_stays_away(tmp_pa
     np.save(tmp_path / "control-4.npy", [10.0, 10])
     total = np.array([1e-3, 40, 4, 4, 4, 4])
     changes = [answer(tmp_path, total, step=step)[1]["control_change"] for step in (4, 14, 34)]
-    assert [change[-1] < 0 for change in changes] == [False, False, True]
+    assert [change[2] == -1e9 for change in changes] == [False, False, True]
 
 
 def test_trials_leave_a_running_studys_control_alone_and_a_site_that_lacks_it_says_so(tmp_path):
@@ -69,5 +69,5 @@ def test_a_control_that_the_old_package_stored_is_used_and_kept_for_a_retry(tmp_
         assert total[2] > 0
 
 
-def test_a_total_of_noise_names_no_control_that_an_old_package_has(tmp_path):
-    assert (next_total(tmp_path)[2:] < 0).all()
+def test_a_total_of_noise_has_a_negative_note(tmp_path):
+    assert next_total(tmp_path)[2] < 0

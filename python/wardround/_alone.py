@@ -131,7 +131,7 @@ class _Recipient(OnlyRank):
             raise ValueError(f"the weights do not fit the model: {fields['message']}")
         if kind == "evaluation" and fields["loss"] is not None:
             _say(f"round {self._round}: the loss before training is {fields['loss']:.4f}")
-        if kind == "metric" and fields["name"] != "loss":
+        if kind == "metric":
             _say(f"round {self._round}: `{fields['name']}` is {_figure(fields['measurement'])}")
         if kind == "float64":
             [self._float64[fields["tensor"]]] = arrays_in(*payload)

@@ -11,6 +11,7 @@ from __future__ import annotations
 import _posixsubprocess
 import contextlib
 import fcntl
+import gc
 import mmap
 import os
 import select
@@ -25,7 +26,7 @@ from typing import Any, NoReturn
 import numpy as np
 from numpy.typing import NDArray
 
-from ._seeds import draw_new_seeds, find_generators
+from ._seeds import count_streams, draw_new_seeds, find_generators
 
 Values = NDArray[np.float64]
 
@@ -33,6 +34,8 @@ _DONE = b"\0"
 _OPEN_FILES = "/proc/self/fd"
 # One write of this many bytes to a pipe arrives whole.
 _LONGEST_REPORT = select.PIPE_BUF
+# Seeding counts against each patient's time limit, so it must not grow with the number of patients.
+_MOST_GENERATORS = 32
 # The audit events with which Python starts a process.
 _STARTS = frozenset({"os.fork", "os.forkpty", "os.posix_spawn", "os.system", "subprocess.Popen"})
 
@@ -48,7 +51,7 @@ class Apart:
         self._seconds = seconds_each
         self._dying: int | None = None
         self._files = _files_being_read()
-        self._generators = find_generators()
+        self._generators = _generators_to_seed()
 
     def __enter__(self) -> Apart:
         return self
@@ -97,6 +100,19 @@ class Apart:
             self._dying = None
 
 
+def _generators_to_seed() -> list[Any]:
+    if count_streams(generators := find_generators()) > _MOST_GENERATORS:
+        del generators
+        gc.collect()
+        if count_streams(generators := find_generators()) > _MOST_GENERATORS:
+            raise ValueError(
+                f"the script keeps over {_MOST_GENERATORS} random generators, which is too many to seed anew "
+                "for each patient, so all patients would get the same numbers. Keep fewer, and make any "
+                "other inside `gradient`, with np.random.default_rng()"
+            )
+    return generators
+
+
 def _work_and_exit(
     work: Callable[[Values], None],
     values: Values,
@@ -110,7 +126,7 @@ def _work_and_exit(
             # This ends the process if the trainer is killed meanwhile.
             signal.signal(signal.SIGALRM, signal.SIG_DFL)
             signal.alarm(int(min(seconds, 1e6)) + 2)
-            draw_new_seeds(generators)
+            draw_new_seeds(generators, salt=os.urandom(16))
             _forbid_processes()
             _open_again(files)
             work(values)

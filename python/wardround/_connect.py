@@ -28,23 +28,31 @@ _Source = Turns | FirstRank | OtherRank
 """Where this process gets its tasks."""
 
 
-def connect(*, samples: int, sharded: bool = False) -> Iterator[Task]:
+def connect(*, samples: int, sharded: bool | None = None) -> Iterator[Task]:
     """Yields a task for each round that invites this site, until the study ends.
 
     `samples` is this site's weight in the average, usually its number of training records. The
     coordinator sees it, unless the study has differential privacy. Load the records first: the site
     counts as ready once the loop starts.
 
-    Under `torchrun`, `srun` or Lightning, every rank runs the same loop and gets the same tasks. `samples`
-    and all that a rank reports describe the whole site. With `sharded`, they describe that rank's own
-    records instead, and are pooled over the ranks.
+    Under `torchrun`, `srun` or Lightning, every rank runs the same loop and gets the same tasks. They must
+    then pass `sharded`. If it is false, `samples` and all that a rank reports describe the whole site. If it
+    is true, they describe that rank's own records, and are pooled over the ranks.
 
     If no agent has started the script, it trains alone for three rounds on `study.toml`, or on the file that
     `WARDROUND_STUDY_FILE` names. That is for debugging, and sends nothing anywhere.
     """
     if not isinstance(samples, numbers.Integral) or not 0 < samples < 2**64:
         raise ValueError(f"samples is {samples!r}; pass a whole number above 0, such as len(records)")
-    return _tasks(_source(), int(samples), bool(sharded)) if has_agent() else tasks_alone(int(samples))
+    if not has_agent():
+        return tasks_alone(int(samples))
+    if sharded is None and (meeting := _meeting()) and (meeting.rank or (meeting.size or 1) > 1):
+        raise ValueError(
+            "the script runs in several ranks, so wardround.connect needs `sharded`. Pass sharded=True if "
+            "`samples` and the figures are those of this rank's own records, and sharded=False if they are "
+            "the whole site's"
+        )
+    return _tasks(_source(), int(samples), bool(sharded))
 
 
 def _tasks(source: _Source, samples: int, sharded: bool) -> Iterator[Task]:
@@ -77,10 +85,13 @@ def _next_task(source: _Source, samples: int, sharded: bool) -> Task | None:
     return task
 
 
+_meeting = functools.cache(Meeting.find)
+
+
 @functools.cache
 def _source() -> _Source:
     source: _Source
-    if (meeting := Meeting.find()) is None:
+    if (meeting := _meeting()) is None:
         source = Turns(Link.inherit())
     elif meeting.rank == 0:
         source = FirstRank(meeting, Turns(Link.inherit(has_ranks=True)))

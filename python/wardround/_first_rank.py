@@ -22,7 +22,7 @@ from numpy.typing import NDArray
 
 from ._link import AgentError, Link, Offer, Payload, Question, arrays_in
 from ._meeting import Meeting, call_first_rank
-from ._pooling import Message, have_undeclared_shards, site_figures
+from ._pooling import Message, site_figures
 from ._sketch import Sketch, first_difference
 from ._turns import Turn, Turns
 
@@ -349,9 +349,4 @@ def _mistake_of(ranks: list[_Rank]) -> str | None:
                 "the whole network in DistributedDataParallel, or gather the whole state_dict and submit it "
                 "in rank 0 alone)"
             )
-    if not first.sharded and have_undeclared_shards([rank.figures for rank in ranks], first.samples):
-        return (
-            "each rank evaluated other records, and as many as `samples`, so that counts only one shard "
-            "(pass sharded=True to wardround.connect)"
-        )
     return None

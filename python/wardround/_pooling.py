@@ -76,13 +76,6 @@ def _site_sums(ranks: Sequence[Sequence[Message]], sharded: bool) -> list[Messag
     return sums
 
 
-def have_undeclared_shards(ranks: Sequence[Sequence[Message]], samples: int) -> bool:
-    """Whether ranks have each evaluated as many records as the whole site declares, but with other labels."""
-    evaluations = [it.fields for messages in ranks for it in messages if it.kind == "evaluation"]
-    whole = [it for it in evaluations if it["positives"] + it["negatives"] == samples]
-    return len({it["positives"] for it in whole}) > 1
-
-
 def _pool_evaluation(parts: Sequence[Message]) -> Message:
     positives, negatives = (np.concatenate([part.payload[side] for part in parts]) for side in (0, 1))
     losses = [(part.fields["loss"], part.fields["records"]) for part in parts if part.fields["records"]]
@@ -95,7 +88,7 @@ def _pool_evaluation(parts: Sequence[Message]) -> Message:
 
 def _pool_metric(parts: Sequence[Message]) -> Message:
     shards = [part.fields["measurement"] for part in parts]
-    pooled = {key: it for key, it in shards[0].items() if key == "is_from_training"}
+    pooled: dict[str, Any] = {}
     if "counts" in shards[0]:
         pooled["counts"] = np.sum([shard["counts"] for shard in shards], axis=0).tolist()
     if "records" in shards[0]:

@@ -42,13 +42,16 @@ def pooled_from(tensors: Mapping[str, Floats]) -> Pooled | None:
 
 
 def part_of(sums: Mapping[str, Sum], name: str, values: Any) -> Floats:
-    """A copy of `values`, if they suit the sum of this name. Those that are marked as missing count as 0."""
+    """A copy of `values`, if they suit the sum of this name. A missing value is not known to be zero."""
     if name not in sums:
         raise ValueError(
             f"the study's [sums] has no `{name}`, only {sorted(sums)}. Add a line such as "
             f"`{name} = {{ shape = [14], limit = 1e6 }}` there, or add only to the names in task.sums"
         )
-    part, shape = np.array(to_floats(values, missing=0.0), np.float64, order="C"), tuple(sums[name]["shape"])
+    part, shape = (
+        np.array(to_floats(values, missing=np.nan), np.float64, order="C"),
+        tuple(sums[name]["shape"]),
+    )
     if part.shape != shape and (part.shape, shape) not in (((), (1,)), ((1,), ())):
         raise ValueError(f"`{name}` has the shape {part.shape}, and the study's [sums] gives it {shape}")
     return part.reshape(shape)

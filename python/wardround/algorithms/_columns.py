@@ -56,9 +56,10 @@ def in_signed_order(inputs: Any, task: wardround.Task, count: int) -> Floats:
     if rows.ndim != 2 or rows.shape[1] != count:
         raise ValueError(f"pass a row of {count} columns for each record, not the shape {rows.shape}")
     if not (is_finite := np.isfinite(rows).all(axis=0)).all():
+        index = int(is_finite.argmin())
         raise ValueError(
-            f"column {label(names, int(is_finite.argmin()))} has missing or infinite values. "
-            "Pass a row of finite numbers for each record; fill in or drop what is missing"
+            f"column {label(names, index)} has {'missing' if np.isnan(rows[:, index]).any() else 'infinite'} "
+            "values. Pass a row of finite numbers for each record; fill in the others, or drop their records"
         )
     return rows
 
@@ -77,9 +78,22 @@ def column(table: Any, name: str) -> Floats:
 
 def outcomes(values: Any, inputs: Any) -> Floats:
     flags = beside(values, inputs)
-    if not np.isin(flags, (0, 1)).all():
+    if not len(flags):
+        raise ValueError("this site has no records; check how it selects them, or leave it out of the study")
+    if np.isnan(flags).any():
         raise ValueError("pass one outcome, 0 or 1, for each record; drop those whose outcome is missing")
+    if not np.isin(flags, (0, 1)).all():
+        raise ValueError("some outcomes are neither 0 nor 1; code an event as 1, and all else as 0")
     return flags
+
+
+def require_both_outcomes(records: int, events: int) -> None:
+    if events in (0, records):
+        raise ValueError(
+            f"the outcome is {int(events > 0)} in all {records} records, so there is only one class, "
+            f"{'with nothing but events' if events else 'with no events'}, and no fit exists; "
+            "check how the sites code the outcome, or include more sites"
+        )
 
 
 def beside(values: Any, inputs: Any, *, allows_times: bool = False) -> Floats:

@@ -20,6 +20,7 @@ from wardround._records import to_floats
 
 from . import _contributors, _wide
 from ._columns import label, names_in
+from ._no_fit import Diagnosis, Margins
 
 Floats = NDArray[np.float64]
 
@@ -41,6 +42,9 @@ def sums(columns: int) -> dict[str, Any]:
         "gains": _wide.terms(len(_FRACTIONS)),
         # Where the last step began, and the Hessian's first diagonal. Each site passes on the same values.
         "passed_on": _wide.terms(2, columns),
+        # With these, a refusal can say why no fit exists: see `Margins`.
+        "counts": {"shape": [3], "limit": 1e12},
+        "column_totals": _wide.terms(2, columns),
         **_contributors.sums(),
     }
 
@@ -50,31 +54,34 @@ def advance(
     derivatives: Callable[[Floats], tuple[Floats, Floats]],
     along: Callable[[Floats, Floats], Callable[[float], float]],
     *,
-    began_at_zero: bool = False,
+    margins: Margins | None = None,
 ) -> None:
     """One site's round. `along(start, step)` gives the log-likelihood at any fraction of that step.
 
-    With `began_at_zero`, the first diagonal is taken there, even if this study continues another's fit.
+    With `margins`, the first diagonal is taken at zero, even if this study continues another's fit.
     """
     start = beta = task.weights["beta"]
-    totals = Totals.of(task.pooled, names_in(task.weights)) if task.pooled else None
+    totals = Totals.of(task.pooled, task.weights) if task.pooled else None
     if totals:
-        start, beta = totals.next_move(beta)
-    score, hessian = (to_floats(it, missing=0.0) for it in derivatives(beta))
+        start, beta = totals.next_move()
+    score, hessian = (to_floats(it, missing=np.nan) for it in derivatives(beta))
     if "gains" in task.sums:
         gains = np.zeros(len(_FRACTIONS))
         if (beta != start).any():
             log_likelihood = along(start, beta - start)
-            gains = np.subtract([log_likelihood(it) for it in _FRACTIONS], log_likelihood(0))
-            gains = np.fmax(gains, -_wide.LARGEST)
+            at_start, *others = (to_floats(log_likelihood(it), missing=np.nan) for it in (0, *_FRACTIONS))
+            _require_known("log-likelihood", at_start)
+            gains = np.fmax(np.ravel(others) - at_start, -_wide.LARGEST)
         if gains[0] < -1e20:
             # The next round goes back, and does not use these. They may have overflowed.
             score, hessian = (
                 np.nan_to_num(it).clip(-_wide.LARGEST, _wide.LARGEST) for it in (score, hessian)
             )
+        _require_known("score", score)
+        _require_known("Hessian", hessian)
         if totals:
             first_diagonal = totals.first_diagonal
-        elif began_at_zero and beta.any():
+        elif margins and beta.any():
             first_diagonal = derivatives(np.zeros_like(beta))[1].diagonal()
         else:
             first_diagonal = hessian.diagonal()
@@ -86,14 +93,27 @@ def advance(
         )
     else:
         task.add(score=score, hessian=hessian)
+    if "counts" in task.sums:
+        own = margins or Margins(0, 0, False, np.zeros((2, len(beta))))
+        task.add(counts=[own.records, own.events, own.is_cox], column_totals=_wide.split(own.totals))
     _contributors.join(task)
     task.submit({"beta": beta}, partial=True)
+
+
+def _require_known(name: str, values: Floats) -> None:
+    if np.isnan(values).any():
+        raise ValueError(
+            f"this site's {name} is missing or NaN; fill in or drop the records that have missing values, "
+            "and pass a `log_likelihood` if a long step can have caused an overflow"
+        )
 
 
 @dataclass(frozen=True)
 class Totals:
     """A round's pooled sums."""
 
+    beta: Floats
+    """Where they were made."""
     score: Floats
     hessian: Floats
     score_error: float
@@ -104,22 +124,31 @@ class Totals:
     first_diagonal: Floats
     names: Sequence[str] | None
     has_step_control: bool
+    margins: Margins | None = None
 
     @staticmethod
-    def of(pooled: wardround.Pooled, names: Sequence[str] | None) -> Totals:
+    def of(pooled: wardround.Pooled, model: wardround.Weights) -> Totals:
+        beta, names = model["beta"], names_in(model)
         if "gains" not in pooled:
             # These are the plain sums of release 0.4.0, whose limits were 1e12 and 1e15.
             score, hessian = pooled["score"], pooled["hessian"]
             errors = pooled.sites * np.array([1e12 * 2.0**-72, 1e15 * 2.0**-72 if len(score) <= 128 else 1])
             zeros = np.zeros_like(score)
-            return Totals(score, hessian, errors[0], errors[1], np.zeros(1), zeros, zeros, names, False)
+            return Totals(beta, score, hessian, errors[0], errors[1], np.zeros(1), zeros, zeros, names, False)
         score, hessian, gains = (_wide.joined(pooled[name]) for name in ("score", "hessian", "gains"))
         start, diagonal = _wide.joined(pooled["passed_on"]) / _contributors.count(pooled)
         error = pooled.sites * _wide.RESOLUTION
-        return Totals(score, hessian, error, error, gains, start, diagonal, names, True)
+        records, events, cox_sites = map(int, pooled.get("counts", np.zeros(3)))
+        margins = (
+            Margins(records, events, cox_sites > 0, _wide.joined(pooled["column_totals"]))
+            if records
+            else None
+        )
+        return Totals(beta, score, hessian, error, error, gains, start, diagonal, names, True, margins)
 
-    def next_move(self, beta: Floats) -> tuple[Floats, Floats]:
-        """Where the next step begins and ends, if these totals were made at `beta`."""
+    def next_move(self) -> tuple[Floats, Floats]:
+        """Where the next step begins and ends."""
+        beta = self.beta
         if self.has_overshot():
             return self.start, self.start + _FRACTIONS[self.gains.argmax()] * (beta - self.start)
         step, covariance = self.solve()
@@ -143,6 +172,8 @@ class Totals:
 
     def solve(self) -> tuple[Floats, Floats]:
         """Newton's step and the covariance. It raises `ValueError` if rounding spoils them."""
+        if self.margins:
+            self.margins.check(len(self.score))
         # Gauss-Jordan elimination in place, with the score as one more column. It needs no pivoting,
         # because the Hessian is positive definite.
         table, diagonal = np.column_stack([self.hessian, self.score]), self.hessian.diagonal()
@@ -164,24 +195,20 @@ class Totals:
             raise self._refusal(int(errors.argmax()))
         return step, covariance
 
+    def diagnosis(self) -> Diagnosis:
+        return Diagnosis(self.hessian, self.first_diagonal, self.hessian_error, self.names, self.margins)
+
+    def last_step(self) -> Floats:
+        """`start` is a mean over the sites, so its last digits may be off even if there was no step."""
+        return np.where(np.isclose(self.beta, self.start, rtol=1e-12, atol=1e-40), 0, self.beta - self.start)
+
     def _refusal(self, index: int) -> ValueError:
-        column, size = f"column {label(self.names, index)}", self.hessian[index, index]
         if not self.has_step_control:
             return ValueError(
-                f"{column} is a combination of the others, or else this study's sums are too coarse for it "
-                f"or its steps have overshot. {_SIGN_ANEW}"
+                f"column {label(self.names, index)} is a combination of the others, or else this study's "
+                f"sums are too coarse for it or its steps have overshot. {_SIGN_ANEW}"
             )
-        if size < 1e-9 * self.first_diagonal[index]:
-            return ValueError(f"{column} predicts the outcome perfectly, so no fit exists; leave it out")
-        if size < 1e12 * self.hessian_error:
-            return ValueError(
-                f"{column} never varies, or its values are below about 1e-15; "
-                "leave it out, or have all sites multiply it by the same number"
-            )
-        return ValueError(
-            f"{column} is a combination of the others, or they predict the outcome perfectly together; "
-            "leave it out. If its values are merely far from 0, have all sites subtract the same number"
-        )
+        return ValueError(self.diagnosis().of_singular(index, self.last_step(), self.gains[0]))
 
 
 _SIGN_ANEW = "Sign a new study with this release's `regression.terms`, and fit the model again"

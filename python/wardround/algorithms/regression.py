@@ -16,6 +16,7 @@ from numpy.typing import ArrayLike, NDArray
 import wardround
 
 from . import _columns, _newton
+from ._no_fit import Margins
 
 Floats = NDArray[np.float64]
 
@@ -79,13 +80,13 @@ def newton(
     def along(start: Floats, step: Floats) -> Callable[[float], float]:
         return lambda fraction: log_likelihood(start + fraction * step) if log_likelihood else 0.0
 
-    for task in wardround.connect(samples=samples):
+    for task in wardround.connect(samples=samples, sharded=False):
         _newton.advance(task, derivatives, along)
 
 
 def result(model: wardround.Weights, pooled: wardround.Pooled) -> Fit:
     """The fit in a version. It raises `ValueError` if that has not converged, or if rounding spoils it."""
-    totals = _newton.Totals.of(pooled, _columns.names_in(model))
+    totals = _newton.Totals.of(pooled, model)
     if totals.has_overshot():
         raise ValueError("the fit has not converged: its last step overshot. Give the study more rounds")
     step, covariance = totals.solve()
@@ -97,14 +98,17 @@ def result(model: wardround.Weights, pooled: wardround.Pooled) -> Fit:
             "by the same large number"
         )
     if not totals.is_negligible(step, covariance, 1e-7):
-        if (np.abs(step) <= 1e-6 * errors).all() and (is_long := totals.is_long(step)).any():
+        is_long, distance = totals.is_long(step), np.abs(step / errors).max()
+        if is_long.any() and distance <= 1e-4:
+            raise ValueError(f"the fit has not converged: {totals.diagnosis().of_growing(step)}")
+        # Near a fit, each step is far shorter than the last.
+        if distance < 1 and (is_long & (np.abs(step) > 0.5 * np.abs(totals.last_step()))).any():
             raise ValueError(
-                f"the fit has not converged: the coefficient of column "
-                f"{_columns.label(totals.names, int(is_long.argmax()))} keeps growing. "
-                "It predicts the outcome perfectly, alone or with others, so no fit exists; leave it out"
+                f"the fit has not converged, and its steps do not shrink. Probably "
+                f"{totals.diagnosis().of_growing(step)}. If that is only nearly so, add more rounds"
             )
         raise ValueError(
-            f"the fit has not converged: its next step is {np.abs(step / errors).max():.2g} standard errors. "
+            f"the fit has not converged: its next step is {distance:.2g} standard errors. "
             "Give the study more rounds, and check that no column predicts the outcome perfectly"
         )
     # Finite differences and float32 leave a true Hessian far more symmetric than this.
@@ -119,14 +123,16 @@ def result(model: wardround.Weights, pooled: wardround.Pooled) -> Fit:
 
 def _train(inputs: Any, model_of: Callable[[Floats], _Logistic | _Cox], samples: int) -> None:
     model = None
-    for task in wardround.connect(samples=samples):
+    for task in wardround.connect(samples=samples, sharded=False):
         model = model or model_of(_columns.in_signed_order(inputs, task, len(task.weights["beta"])))
-        _newton.advance(task, model.derivatives, model.along, began_at_zero=True)
+        _newton.advance(task, model.derivatives, model.along, margins=model.margins)
 
 
 class _Logistic:
     def __init__(self, labels: Floats, inputs: Floats) -> None:
         self._x, self._signs = inputs, 2 * labels - 1
+        totals = np.array([inputs.sum(axis=0), np.square(inputs).sum(axis=0) / 4])
+        self.margins = Margins(len(labels), int(labels.sum()), False, totals)
 
     def derivatives(self, beta: Floats) -> tuple[Floats, Floats]:
         margins = self._signs * (self._x @ beta)
@@ -142,6 +148,7 @@ class _Cox:
     """Each risk is taken relative to the greatest that is still at risk at the time, so none overflows."""
 
     def __init__(self, times: Floats, events: Floats, ties: str, inputs: Floats) -> None:
+        self.margins = Margins(len(events), int(events.sum()), True, np.zeros((2, inputs.shape[1])))
         # A record that ends before the first event is in no risk set.
         is_used = times >= times[events == 1].min(initial=np.inf)
         x, self._events = inputs[is_used], events[is_used]

@@ -4,7 +4,7 @@ The shared control is the total of each site's last counted control. Beside it g
 that names that control, so a site whose update was lost knows that, and the two never fall out of step.
 
 A site may lack the control that its note names, as it does after the study has gone back. It then makes
-all notes negative, and in the next round all sites begin their controls afresh. Only its owner can take a
+its note negative, and in the next round all sites begin their controls afresh. Only its owner can take a
 control out of the total, so they do the same once a site has stayed away for long. Until the others' controls
 are back in the total, each site goes on with its last correction.
 """
@@ -90,8 +90,8 @@ def correction(
         log.warning("at version %d, %s, so all sites begin afresh", task.version, cause)
         # Nobody uses this total. Without noise it could show one site's part.
         change[:notes] = np.random.default_rng(list(_checksum(new))).uniform(-limit, limit, notes)
-        # A site with release 0.4.0 reads only its own note, and must not take the noise for a control.
-        change[notes:] = -math.floor(limit)
+        # The others' notes cannot make up for this, so the total has a negative one.
+        change[notes + site] = -math.floor(limit)
     else:
         change[:notes], change[notes + site] = new - old, new_note - note
     if not task._rank:

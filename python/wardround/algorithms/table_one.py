@@ -54,7 +54,7 @@ def terms(columns: Mapping[str, Mapping[str, Any]]) -> dict[str, Any]:
 def contribute(values: Mapping[str, ArrayLike]) -> None:
     """One site's whole trainer. A column that is never measured here is all NaN, or missing in any way."""
     # The terms give all sites one weight. A shown site that declared one sample could only score.
-    for task in wardround.connect(samples=2):
+    for task in wardround.connect(samples=2, sharded=False):
         model = _current(task.weights)
         columns = [_within_range(name, it, values) for name, it in sorted(task.settings["columns"].items())]
         known = [it[~np.isnan(it)] for it in columns]

@@ -81,7 +81,7 @@ def terms(
 def boost(inputs: Any, labels: ArrayLike) -> None:
     """One site's whole trainer. `inputs` has a row for each record, with no missing values."""
     y, records = _columns.outcomes(labels, inputs), None
-    for task in wardround.connect(samples=len(y)):
+    for task in wardround.connect(samples=len(y), sharded=False):
         forest, sums = task.weights, np.zeros(task.sums["histograms"]["shape"])
         records = records or _Records(_checked(inputs, task), y)
         if task.pooled:
@@ -180,6 +180,7 @@ def _grow(forest: wardround.Weights, sums: Floats, settings: dict[str, Any]) -> 
     bins = edges.shape[1] + 1
     if not forest["base_score"][0]:
         records, positives = sums.flat[:2]
+        _columns.require_both_outcomes(round(records), round(positives))
         forest["base_score"][0] = np.clip(positives / records, 1e-6, 1 - 1e-6)
         return
     if cursor[2]:
@@ -220,9 +221,24 @@ def _split(forest: wardround.Weights, node: int, histogram: Floats, settings: di
         _forest.set_gain(forest, tree, node, gains[column, last])
         set_leaf(2 * node, left[:, column, last])
         set_leaf(2 * node + 1, right[:, column, last])
+    elif node == 1 and tree == 0:
+        raise ValueError(_why_no_split(histogram[1], is_allowed, settings))
     elif node == 1:
         # Any other node was made a leaf when its parent was split.
         set_leaf(node, whole[:, 0, 0])
+
+
+def _why_no_split(weights: Floats, is_allowed: NDArray[np.bool_], settings: dict[str, Any]) -> str:
+    """If the first tree has no split, none has, and the forest would give every record the same risk."""
+    if (np.count_nonzero(weights, axis=-1) <= 1).all():
+        return "no column varies over the sites' records, so no tree can split them; use other columns"
+    if not is_allowed.any():
+        return (
+            f"there are too few records or events for any split: together they weigh {weights[0].sum():.3g}, "
+            f"and each side needs the min_child_weight of {settings['min_child_weight']:g}. "
+            "Lower that, or include more sites"
+        )
+    return "no split of any one column changes the share of events, so no tree can grow; use other columns"
 
 
 class _Records:

@@ -11,11 +11,12 @@ from __future__ import annotations
 import inspect
 import os
 from collections.abc import Callable, Mapping, Sequence
-from typing import Any
+from typing import Any, Literal
 
 from .. import _file
+from .._adapting import UnsupportedError, require_a_lasting_process
 from .._connect import connect
-from ._common import Options, UnsupportedError, is_a
+from ._common import Options, is_a
 from ._numpy_client import NumPyClient, NumPyClientAdapter
 
 __all__ = ["NumPyClient", "UnsupportedError", "run", "save_model"]
@@ -29,6 +30,9 @@ def run(
     run_config: Mapping[str, Any] | None = None,
     names: Sequence[str] | None = None,
     evaluate: bool = True,
+    loss: str | None = None,
+    state: Literal["keep", "forget"] | None = None,
+    any_count: bool = False,
 ) -> None:
     """In each round, has the client evaluate the model and then train it, until the study ends.
 
@@ -36,19 +40,27 @@ def run(
     `NumPyClient`. It must build a new model and optimizer in each round. One that lived on could be spoiled
     by a crafted round, for instance so that Adam's moments overflow and all its later updates are zero.
 
-    `samples` takes the place of the count that training returns, because a site declares its weight before
-    it trains. The loss, and the metrics that the study's `[metrics]` names, are reported under the mask.
+    A site declares its weight, `samples`, before it trains. Training must return that count, unless
+    `any_count` is set. The loss, and the metrics that the study's `[metrics]` names, are reported under the
+    mask. `loss` names the evaluation's metric that is the loss, if that has none of the usual names.
 
     Each message's config holds the study's settings, the round's number from 1, and `time_left` if the round
     sets a time. `context.node_config` is `node_config`. `context.run_config` is `run_config`, with the
-    study's settings laid over it. `context.state` starts each round empty.
+    study's settings laid over it. A client that uses `context.state` needs `state`: "keep" carries it into
+    the next round, and "forget" starts each round empty.
 
     A `NumPyClient`'s parameters are a list. Its order is that of `names`, or else the one in which the first
     model was given to `wardround.save_model`.
     """
-    options = Options(samples, dict(node_config or {}), dict(run_config or {}), names, evaluate)
+    if state not in (None, "keep", "forget"):
+        raise ValueError(f'state is {state!r}; pass "keep" or "forget"')
+    if state == "keep":
+        require_a_lasting_process("--state keep")
+    options = Options(
+        samples, dict(node_config or {}), dict(run_config or {}), names, evaluate, loss, state, any_count
+    )
     play_round = _adapt(client, options)
-    for task in connect(samples=samples):
+    for task in connect(samples=samples, sharded=False):
         play_round(task)
 
 

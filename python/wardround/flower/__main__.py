@@ -24,6 +24,15 @@ def main() -> None:
         help="context.node_config, written as for Flower: 'partition-id=0 num-partitions=10'",
     )
     parser.add_argument("--no-evaluate", action="store_true", help="do not evaluate before training")
+    parser.add_argument(
+        "--loss", metavar="NAME", help="the evaluation's loss (default: eval_loss, loss or val_loss)"
+    )
+    parser.add_argument(
+        "--state", choices=("keep", "forget"), help="what becomes of context.state after each round"
+    )
+    parser.add_argument(
+        "--any-count", action="store_true", help="weigh by --samples even if training returns another count"
+    )
     arguments = parser.parse_args()
     if re.search(r"=\{sites?}", " ".join(arguments.node_config or [])):
         parser.error("only `wardround dev` fills in {site} and {sites}; write numbers in --node-config")
@@ -44,6 +53,9 @@ def main() -> None:
         node_config=parse_config_args(arguments.node_config),
         run_config=run_config,
         evaluate=not arguments.no_evaluate,
+        loss=arguments.loss,
+        state=arguments.state,
+        any_count=arguments.any_count,
     )
 
 

@@ -7,8 +7,11 @@ records into which Flower packs `FitIns` and `EvaluateIns`. In both cases its mo
 from __future__ import annotations
 
 import contextlib
+import copy
 import functools
+import hashlib
 import inspect
+import secrets
 import time
 from collections.abc import Iterator, Mapping
 from typing import Any
@@ -16,9 +19,11 @@ from typing import Any
 from flwr.app import DEFAULT_TTL, Array, ArrayRecord, ConfigRecord, Context, Message, Metadata, RecordDict
 from flwr.clientapp import ClientApp
 
+from .._adapting import Trial, UnsupportedError, site_name, warn_once
 from .._task import Task
-from ._common import Config, Options, UnsupportedError, config, report, report_training, warn_once
+from ._common import Config, Options, config, report, report_training, round_of
 
+_SERVER_NODE = 1
 # These mods wait for messages that only a Flower server sends.
 _UNSUPPORTED_MODS = {
     "secagg_mod": "wardround masks every update itself",
@@ -33,6 +38,13 @@ class ClientAppAdapter:
         is_app = isinstance(app_or_client_fn, ClientApp)
         self._app = app_or_client_fn if is_app else ClientApp(client_fn=app_or_client_fn)
         self._options = options
+        # Flower draws a node's id at random. One that follows from the site's name outlasts a restart.
+        self._node = _id_of(site_name() or secrets.token_hex())
+        trial = Trial.find()
+        partition = {"partition-id": trial.site, "num-partitions": trial.sites} if trial else {}
+        self._node_config = partition | options.node_config
+        self._state = RecordDict()
+        self._last_start: tuple[int, RecordDict] | None = None
         # Flower has no public way to ask an app what it handles.
         self._wraps_client_fn = self._app._call is not None
         handlers = sorted(self._app._registered_funcs)
@@ -47,26 +59,46 @@ class ClientAppAdapter:
                 raise UnsupportedError(f"remove {name} from the ClientApp's mods: {_UNSUPPORTED_MODS[name]}")
 
     def play_round(self, task: Task) -> None:
-        run_config = _flatten(self._options.run_config) | _flatten(task.settings)
-        context = Context(0, 0, dict(self._options.node_config), RecordDict(), run_config)
-        lacks_records = False
+        rounds = {"num-server-rounds": task.rounds}
+        run_config = _flatten(self._options.run_config) | rounds | _flatten(task.settings)
+        run, state = _id_of(task.study), self._state_for(task)
+        context = Context(run, self._node, dict(self._node_config), state, run_config)
+        if hasattr(context, "series_id"):
+            context.series_id = run
         if self._evaluates:
             reply = self._ask("evaluate", task, context)
-            _report_loss(task, reply)
-            report(task, *_all_metrics(reply))
-            # A status other than 0 says that the client does not implement `evaluate`.
-            status = reply.config_records.get("evaluateres.status", {}).get("code", 0)
-            lacks_records = status == 0 and _examples(_metrics(reply)) == 0
+            report(task, *_all_metrics(reply), loss=_report_loss(task, reply, self._options.loss))
         reply = self._ask("train", task, context)
-        report_training(task, *_all_metrics(reply), lacks_records=lacks_records)
+        status = reply.config_records.get("fitres.status")
+        if status is not None and status["code"] != 0:
+            raise UnsupportedError(f"the client did not train: {status['message']}")
+        if len(context.state) > 0 and self._options.state is None:
+            raise UnsupportedError(
+                f"the client keeps {sorted(context.state)} in context.state, which would be empty again in "
+                "the next round. Add `--state keep` to keep it, as Flower does, although a dishonest "
+                "coordinator could spoil what depends on the model. If losing it does no harm, add "
+                '`--state forget`. In `run`, that is state="keep" or state="forget"'
+            )
+        self._options.check_count(task, _examples(_metrics(reply)))
+        report_training(task, *_all_metrics(reply))
         self._submit(task, reply)
-        if len(context.state) > 0:
-            warn_once("context.state is emptied after each round, so that no round can affect the next")
+        if self._options.state == "keep" and not task.scoring:
+            self._state = context.state
 
-    def _config_record(self, task: Task) -> ConfigRecord:
+    def _state_for(self, task: Task) -> RecordDict:
+        """Flower never repeats a round, so a second training from one version gets what the first got."""
+        if self._last_start is None and task.step and self._options.state == "keep":
+            warn_once(f"the client has started in round {task.step + 1}, so context.state begins empty")
+        if task.scoring:
+            return copy.deepcopy(self._state)
+        if self._last_start is None or self._last_start[0] != task.version:
+            self._last_start = task.version, self._state
+        return copy.deepcopy(self._last_start[1])
+
+    def _config_record(self, task: Task, kind: str) -> ConfigRecord:
         """Flower refuses a mixed list in a message, and any list in one for a `client_fn`."""
         record = ConfigRecord()
-        for key, value in _flatten(config(task)).items():
+        for key, value in _flatten(config(task, kind)).items():
             if not (self._wraps_client_fn and isinstance(value, list)):
                 with contextlib.suppress(TypeError):
                     record[key] = value
@@ -80,8 +112,18 @@ class ClientAppAdapter:
         prefix = {"train": "fitins", "evaluate": "evaluateins"}[kind]
         keys = (f"{prefix}.parameters", f"{prefix}.config") if self._wraps_client_fn else ("arrays", "config")
         arrays = ArrayRecord({name: Array(task.weights[name]) for name in order})
-        content = RecordDict({keys[0]: arrays, keys[1]: self._config_record(task)})
-        metadata = Metadata(0, "", 0, 0, "", str(task.step + 1), time.time(), DEFAULT_TTL, kind)
+        content = RecordDict({keys[0]: arrays, keys[1]: self._config_record(task, kind)})
+        metadata = Metadata(
+            run_id=context.run_id,
+            message_id=secrets.token_hex(32),
+            src_node_id=_SERVER_NODE,
+            dst_node_id=self._node,
+            reply_to_message_id="",
+            group_id=str(round_of(task, kind)),
+            created_at=time.time(),
+            ttl=DEFAULT_TTL,
+            message_type=kind,
+        )
         try:
             reply = self._app(Message(content=content, metadata=metadata), context)
         except KeyError as error:
@@ -95,9 +137,6 @@ class ClientAppAdapter:
         return reply.content
 
     def _submit(self, task: Task, reply: RecordDict) -> None:
-        status = reply.config_records.get("fitres.status")
-        if status is not None and status["code"] != 0:
-            raise UnsupportedError(f"the client did not train: {status['message']}")
         if len(reply.array_records) != 1:
             raise UnsupportedError(
                 f"the reply to `train` must hold exactly one ArrayRecord, with the new weights, but it holds "
@@ -105,12 +144,16 @@ class ClientAppAdapter:
             )
         [record] = reply.array_records.values()
         weights = {name: array.numpy() for name, array in record.items()}
-        self._options.check_count(_examples(_metrics(reply)))
         # Flower numbers the arrays of a record that was made from a list.
         if list(weights) == [str(index) for index in range(len(weights))]:
             self._options.submit_list(task, list(weights.values()))
         else:
             task.submit(weights)
+
+
+def _id_of(name: str) -> int:
+    """It has 63 bits, so that PyTorch takes it as a seed even after a round's number is added."""
+    return int.from_bytes(hashlib.sha256(name.encode()).digest()[:8], "little") >> 1
 
 
 def _names_of_mods(app: ClientApp) -> Iterator[str]:
@@ -125,21 +168,31 @@ def _names_of_mods(app: ClientApp) -> Iterator[str]:
         yield getattr(mod.func if isinstance(mod, functools.partial) else mod, "__name__", "")
 
 
-def _report_loss(task: Task, reply: RecordDict) -> None:
-    metrics = _metrics(reply)
-    losses: list[str] = [name for name in ("eval_loss", "loss") if name in metrics]
-    losses = losses[:1] or [name for name in metrics if "loss" in name]
-    records = _examples(metrics)
-    if len(losses) != 1 or records is None or isinstance(metrics[losses[0]], list):
-        warn_once(f"no loss is reported: that needs `eval_loss` and `num-examples`, not {sorted(metrics)}")
+def _report_loss(task: Task, reply: RecordDict, declared: str | None) -> str:
+    """Returns the name of the metric that is the loss."""
+    metrics, records = _all_metrics(reply)
+    names = (
+        [declared]
+        if declared
+        else ["loss"]
+        if "evaluateres.loss" in reply
+        else ["eval_loss", "loss", "val_loss"]
+    )
+    name = next((it for it in names if it in metrics), names[0])
+    if records is None or not isinstance(metrics.get(name), int | float):
+        warn_once(
+            f"no loss is sent, since that needs the numbers `{name}` and `num-examples`, and the evaluation "
+            f"has {sorted(metrics)}. If the loss has another name, give it with --loss"
+        )
     elif records > 0:
-        task.evaluate(loss=metrics[losses[0]], records=records)
+        task.evaluate(loss=metrics[name], records=records)
+    return name
 
 
 def _all_metrics(reply: RecordDict) -> tuple[Config, int | None]:
     """Flower packs the metrics of a `client_fn`'s client as a config, since they may be text."""
     packed = (reply.config_records.get(f"{result}.metrics", {}) for result in ("fitres", "evaluateres"))
-    metrics = _metrics(reply) | {name: value for record in packed for name, value in record.items()}
+    metrics = {name: value for record in packed for name, value in record.items()} | _metrics(reply)
     return metrics, _examples(metrics)
 
 

@@ -2,8 +2,6 @@
 
 from __future__ import annotations
 
-import functools
-import logging
 import re
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -11,14 +9,13 @@ from typing import Any
 
 from numpy.typing import NDArray
 
+from .._adapting import UnsupportedError, pass_on, warn_of_missing_metrics
 from .._task import Task
 
 Parameters = list[NDArray[Any]]
 Config = dict[str, Any]
 
-
-class UnsupportedError(Exception):
-    """The client uses a part of Flower that has no counterpart here."""
+_COUNTS = ("num-examples", "num_examples")
 
 
 @dataclass(frozen=True)
@@ -30,6 +27,9 @@ class Options:
     run_config: Config
     names: Sequence[str] | None
     evaluate: bool
+    loss: str | None
+    state: str | None
+    any_count: bool
 
     def order(self, task: Task) -> list[str]:
         """The tensors' names, in the order of Flower's list. A guess could swap two tensors unnoticed."""
@@ -51,44 +51,45 @@ class Options:
         # If the list is too long or too short, submit says which tensors are at fault.
         task.submit(dict(zip(order + extra, parameters, strict=False)))
 
-    def check_count(self, counted: object) -> None:
-        if counted is not None and counted != self.samples:
-            warn_once(
-                f"the client counts {counted} examples, but this site's weight is samples={self.samples}"
+    def check_count(self, task: Task, counted: object) -> None:
+        """Flower would weigh the site by that count. With differential privacy all sites weigh the same."""
+        if counted not in (None, self.samples) and not (self.any_count or task.privacy or task.scoring):
+            cure = f"Give --samples {counted}" if counted else "Check its records"
+            raise UnsupportedError(
+                f"the client counts {counted} examples, which is its weight in Flower, but this site has "
+                f"declared {self.samples}. {cure}, or add --any-count to keep the declared "
+                "weight. In `run`, those are `samples` and `any_count=True`"
             )
 
 
-def config(task: Task) -> Config:
+def round_of(task: Task, kind: str) -> int:
+    """Flower counts from 1, and evaluates a version in the round that has made it."""
+    return task.step + 1 if kind == "train" else max(task.step, 1)
+
+
+def config(task: Task, kind: str) -> Config:
     """Flower's strategies call the round `server-round`, and its older examples `server_round`."""
     left = task._clock.tell(was_asked=False)
     time_left = {} if left is None else {"time_left": left}
-    return {**task.settings, "server-round": task.step + 1, "server_round": task.step + 1, **time_left}
+    number = round_of(task, kind)
+    return {**task.settings, "server-round": number, "server_round": number, **time_left}
 
 
-def report(task: Task, metrics: Config, records: int | None, *, is_from_training: bool = False) -> None:
-    """Sends the metrics that the study names. No hospital has agreed to send any other."""
-    unnamed = task._pass_on(metrics, records, is_from_training=is_from_training)
-    others = set(unnamed) - {"num-examples", "num_examples", "loss", "eval_loss"}
-    if others and task.privacy is None:
-        warn_once(
-            f"the metrics {sorted(others)} are not sent; to pool them, name them in the study's [metrics]"
-        )
+def report(task: Task, metrics: Config, records: int | None, loss: str = "loss") -> None:
+    pass_on(task, metrics, records, used=(*_COUNTS, loss))
 
 
-def report_training(task: Task, metrics: Config, records: int | None, *, lacks_records: bool) -> None:
-    """A site that `lacks_records` to evaluate cannot tell which names the others take from evaluation."""
-    if not lacks_records:
-        report(task, metrics, records, is_from_training=True)
-    elif metrics:
-        warn_once("this site evaluated no records, so the metrics of its training are not sent either")
+def report_training(task: Task, metrics: Config, records: int | None) -> None:
+    """These describe the site's own new model, so they must not pass for figures of the version."""
+    renamed = {
+        name if name.startswith("train") or name in _COUNTS else f"train_{name}": value
+        for name, value in metrics.items()
+    }
+    pass_on(task, renamed, records, used=_COUNTS)
+    warn_of_missing_metrics(task)
 
 
 def is_a(value: object, flower_class: str) -> bool:
     """Like `isinstance`, without importing Flower."""
     kinds = type(value).__mro__
     return any(kind.__module__.startswith("flwr.") and kind.__name__ == flower_class for kind in kinds)
-
-
-@functools.lru_cache(maxsize=16)
-def warn_once(message: str) -> None:
-    logging.getLogger("wardround").warning(message)

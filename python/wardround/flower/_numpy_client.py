@@ -6,8 +6,9 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, Protocol
 
+from .._adapting import UnsupportedError
 from .._task import Task
-from ._common import Config, Options, Parameters, UnsupportedError, config, is_a, report, report_training
+from ._common import Config, Options, Parameters, config, is_a, report, report_training
 
 
 class NumPyClient(Protocol):
@@ -27,19 +28,20 @@ class NumPyClientAdapter:
 
     def play_round(self, task: Task) -> None:
         order = self.options.order(task)
-        client, lacks_records = self._build(), False
+        client = self._build()
         if self.options.evaluate:
             loss, records, metrics = client.evaluate(
-                [task.weights[name].copy() for name in order], config(task)
+                [task.weights[name].copy() for name in order], config(task, "evaluate")
             )
             # A client that does not implement `evaluate` answers with no records.
             if records > 0:
                 task.evaluate(loss=loss, records=records)
             report(task, metrics, records)
-            lacks_records = not records and not getattr(client.evaluate, "__module__", "").startswith("flwr.")
-        parameters, counted, metrics = client.fit([task.weights[name] for name in order], config(task))
-        report_training(task, metrics, counted, lacks_records=lacks_records)
-        self.options.check_count(counted)
+        parameters, counted, metrics = client.fit(
+            [task.weights[name] for name in order], config(task, "train")
+        )
+        self.options.check_count(task, counted)
+        report_training(task, metrics, counted)
         self.options.submit_list(task, parameters)
 
     def _build(self) -> NumPyClient:
