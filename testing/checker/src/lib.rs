@@ -4,7 +4,6 @@
 //! trusted, since the simulator wrote it. Whatever a node said, its audit export included, is not.
 
 mod cluster_config;
-mod eras;
 mod faults;
 mod findings;
 mod hostile;
@@ -18,7 +17,6 @@ mod studies;
 mod tree;
 
 pub use findings::Violation;
-pub use promises::retry::Retry;
 pub use run::{Run, Unreadable};
 pub use studies::{check_folder, check_studies};
 

@@ -1,6 +1,6 @@
 //! An audit export, read as `docs/audit.md` describes it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::Deserialize;
@@ -71,19 +71,6 @@ pub enum Event {
         base_version: u64,
         sites: Vec<String>,
     },
-    CapLowered {
-        round: u64,
-        weight_cap: u64,
-        weights: BTreeMap<String, u64>,
-    },
-    CapRaised {
-        round: u64,
-        weight_cap: Option<u64>,
-        weights: BTreeMap<String, u64>,
-    },
-    CapRestored {
-        weight_cap: Option<u64>,
-    },
     CohortFormed(Cohort),
     Accepted(Acceptance),
     Refused {
@@ -109,20 +96,11 @@ pub enum Event {
     },
     Opened {
         round: u64,
-        #[serde(default)]
-        idle_sites: Vec<usize>,
     },
     Saved(Saved),
     Aborted {
         round: u64,
         reason: String,
-    },
-    RetryAllowed {
-        waiver: Signed<RetryWaiver>,
-    },
-    Restored {
-        version: u64,
-        from_version: u64,
     },
     LeftOut {
         round: u64,
@@ -139,12 +117,6 @@ pub enum Event {
     /// A kind that no promise speaks of.
     #[serde(other)]
     Other,
-}
-
-#[derive(Deserialize)]
-pub struct RetryWaiver {
-    pub sites: Vec<String>,
-    pub after_backup: Option<u64>,
 }
 
 #[derive(Deserialize)]
@@ -171,7 +143,6 @@ pub struct Saved {
     pub hash: String,
     pub parent: String,
     pub sites: Vec<String>,
-    pub weight_cap: Option<u64>,
 }
 
 impl Log {

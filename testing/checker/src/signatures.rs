@@ -2,7 +2,7 @@
 
 use ed25519_dalek::{Signature, VerifyingKey};
 use serde::Deserialize;
-use serde_json::{Map, Value};
+use serde_json::Value;
 
 #[derive(PartialEq, Eq, Deserialize)]
 pub struct Signed<T> {
@@ -34,23 +34,11 @@ pub struct Charter {
     pub members: Members,
     #[serde(default)]
     pub accepted_risks: Vec<String>,
-    #[serde(default)]
-    blur: Vec<Value>,
-    #[serde(default)]
-    sums: Map<String, Value>,
 }
 
 #[derive(Default, Deserialize)]
 pub struct Members {
     pub sites: Option<Vec<String>>,
-}
-
-impl Charter {
-    /// A study that blurs, or that keeps its sites, begins a new era with every saved step.
-    pub fn counts_steps_of_zeros(&self) -> bool {
-        let may_change_sites = self.accepted_risks.iter().any(|risk| risk == "changing_sites");
-        !self.blur.is_empty() || !self.sums.is_empty() && !may_change_sites
-    }
 }
 
 impl Signed<Membership> {

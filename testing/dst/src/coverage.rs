@@ -48,7 +48,6 @@ impl Coverage {
             Event::Suspended { .. } => self.reach("site: suspended"),
             Event::Recalibrated { cause, .. } => self.reach(format!("repeated: {cause:?}")),
             Event::Voided { .. } => self.reach("round: batch voided"),
-            Event::RetryAllowed { .. } => self.reach("study: the root waived the retry rule"),
             Event::Amended { .. } => self.reach("operator: amended"),
             Event::Stopped { .. } => self.reach("operator: stopped the study"),
             Event::Restored { from_version, .. } if step_of(*from_version) > 1 => {
@@ -57,9 +56,6 @@ impl Coverage {
             Event::VersionsLost { .. } => self.reach("operator: restored the cluster"),
             Event::Archived { .. } => self.reach("operator: archived"),
             Event::LeftOut { .. } => self.reach("round: sites left out"),
-            Event::Opened { idle_sites, .. } if idle_sites.contains(&0) && idle_sites.last() > Some(&0) => {
-                self.reach("round: zeros where an earlier sum had moved");
-            }
             Event::Scored { .. } => self.reach("round: scored"),
             Event::Saved { hash, parent, .. } if hash == parent => self.reach("round: saved a step of zeros"),
             Event::Saved { clipped_sites: 0, .. } => self.reach("round: saved"),

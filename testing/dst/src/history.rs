@@ -162,7 +162,6 @@ impl History {
             }
             SiteMessage::Keys(_)
             | SiteMessage::Withdraw(_)
-            | SiteMessage::NoteWork(_)
             | SiteMessage::Reply(Reply::Answer(_) | Reply::Edges(_)) => {}
         }
     }

@@ -222,7 +222,7 @@ impl Plan {
         Self { is_operated: true, starts_restored, has_two_studies: false, ..self }.with_no_sick_node()
     }
 
-    /// Most such studies keep their sites, and need a waiver if one is revoked.
+    /// Most such studies keep their sites.
     fn with_sums(self, rng: &mut StdRng) -> Self {
         Self {
             has_sums: true,

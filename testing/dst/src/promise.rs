@@ -41,13 +41,11 @@ pub enum Promise {
     WriteAheadRecord,
     /// A site pays for each noised upload before it signs it, and keeps to the charter's and its hospital's limits.
     Budget,
-    /// No combination of the sums opened on one model isolates one or two sites, unless the root's waiver names them.
-    RetryRule,
     /// Honest parties are never taken for liars.
     Honesty,
     /// No version has the upload of a site that cheats in it, and such a site spoils at most two rounds.
     Cheats,
-    /// Once the storm is over, the study finishes without long waits or help. The root signs a waiver only if no set is safe.
+    /// Once the storm is over, the study finishes without long waits or help.
     Progress,
     /// Nothing panics, and no node stops while its disk works.
     NoPanic,

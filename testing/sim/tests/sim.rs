@@ -341,38 +341,6 @@ fn an_unmet_expectation_and_a_fault_that_cannot_be_injected_both_fail_the_run() 
     );
 }
 
-/// The garbage is in a sum of all five sites, so the sum of the four others would show what its sender sent.
-#[test]
-fn the_root_signs_the_waiver_that_a_study_with_no_sites_to_spare_needs() {
-    let scenario = r#"
-        seed = 1
-        study = { enrolled = 5, invited = 5, quorum = 4, rounds = 2, replicas = 1, colluders = 1 }
-        declared = { median_training_s = 60.0 }
-        training = { median_s = 0.3, p99_over_median = 1.1 }
-        model = { tensors = [{ name = "w", shape = [500], dist = "normal", scale = 0.01 }] }
-        garbage = [{ round = 2, kinds = ["one_masked_element_corrupted_before_signing"] }]
-        expect = { saved_versions = 2, give_up_after_s = 300 }"#;
-    let (_, audit) = pass_text_and_read(scenario, "audit/node-1.jsonl");
-    assert_eq!(audit.iter().filter(|line| line["kind"] == "retry_allowed").count(), 1);
-}
-
-/// The checker lets no batch be voided here, since no node fails and no sum is opened twice on one version.
-#[test]
-fn a_study_lowers_its_cap_for_a_site_that_outweighs_the_others_and_voids_no_receipt() {
-    let scenario = r#"
-        seed = 1
-        study = { enrolled = 6, invited = 6, quorum = 5, rounds = 2, replicas = 1, colluders = 1 }
-        declared = { median_training_s = 60.0, max_samples = 100000 }
-        training = { median_s = 0.3, p99_over_median = 1.1 }
-        samples = { median = 100, sigma = 0.1, min = 10, giants = [100000] }
-        model = { tensors = [{ name = "w", shape = [500], dist = "normal", scale = 0.01 }] }
-        expect = { saved_versions = 2, give_up_after_s = 300 }"#;
-    let (_, audit) = pass_text_and_read(scenario, "audit/node-1.jsonl");
-    let has = |kind: &str| audit.iter().any(|line| line["kind"] == kind);
-    assert!(has("cap_lowered") && !has("left_out") && !has("voided"));
-    assert!(audit.iter().filter(|line| line["kind"] == "saved").all(|line| line["weight_cap"].is_u64()));
-}
-
 #[test]
 fn the_saved_line_counts_the_variances_that_the_mean_would_have_made_negative() {
     let (_, audit) = pass_with_audit("variance_floor.toml");

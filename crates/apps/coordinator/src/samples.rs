@@ -88,12 +88,9 @@ fn client_messages() -> Samples {
 
 fn client_json() -> Samples {
     let mut samples = Samples::new("client-json", protocols().range());
-    let waits = variants!(RetryWait: Sites { missing, failing, exposed, version, repeats_a_saved_step, changed_terms }, WaiverAfterBackup { restored_at }, SameModel { study });
-    let obstacles =
-        variants!(CapObstacle: Unsigned {}, BelowLeast { least_weight_cap }, SumOpened { version, sites });
+    let waits =
+        variants!(RetryWait: FixedBound { sites }, WaiverAfterBackup { restored_at }, SameModel { study });
     samples
-        .json_from("CapObstacle", obstacles)
-        .leave_out::<CapWait>()
         .json_from("RetryWait", waits)
         .leave_out::<RetryWait>()
         .json::<Problem>("Problem")
@@ -179,11 +176,7 @@ fn documents() -> Samples {
         Stopped { by },
         Paused { at_version, by },
         Resumed { by },
-        RetryAllowed { waiver, by },
-        CapAllowed { permit, by },
-        CapLowered { round, weight_cap, weights, dealings },
-        CapRaised { round, weight_cap, weights },
-        CapRestored { round, weight_cap },
+        RestoreWaived { waiver, by },
         Invited { round, base_version, quorum, sites },
         CohortFormed { round, context, sites, holders, threshold, neighbours },
         Withdrew { round, site, cause },
@@ -193,8 +186,8 @@ fn documents() -> Samples {
         Voided { round, sites },
         Sealed { round, sites },
         Confirmed { round },
-        Opened { round, idle_sites, clipped_evenly },
-        Saved { round, version, hash, parent, sites, weight_cap, clipped_sites, clip_norm, metrics, epsilon_spent, zeroed_variances },
+        Opened { round, is_zero },
+        Saved { round, version, hash, parent, sites, clipped_sites, clip_norm, metrics, epsilon_spent, zeroed_variances },
         Recalibrated { round, cause },
         Aborted { round, reason },
         VersionsLost { after, version },
@@ -273,8 +266,7 @@ fn documents() -> Samples {
     signed::<EnrolmentRequest>(&mut samples);
     signed::<Membership>(&mut samples);
     signed::<Restoration>(&mut samples);
-    signed::<RetryWaiver>(&mut samples);
-    signed::<CapPermit>(&mut samples);
+    signed::<RestoreWaiver>(&mut samples);
     signed::<wardround_protocol::Retention>(&mut samples);
     signed::<Rotation>(&mut samples);
     signed::<Upload>(&mut samples);

@@ -18,10 +18,4 @@ impl OldClipping {
         let bound = (self.bound < TOP_CLASS).then_some(self.bound);
         Clipping { bound, median: self.median, is_fixed: self.fixed.is_some() }
     }
-
-    /// Whether the sum may have cut one tensor of some site. No site does that now, so the same sites would make a sum that
-    /// differs from it by the part that was cut.
-    pub fn may_have_cut_a_tensor(&self) -> bool {
-        self.fixed.iter().flatten().any(|&bound| bound < TOP_CLASS)
-    }
 }

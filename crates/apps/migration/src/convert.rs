@@ -109,18 +109,18 @@ fn encoding_status(old: &old::Study) -> EncodingStatus {
 fn opened_sums(old: &old::Study) -> Result<import::OpenedSums> {
     let eras = old.opened_sums.eras.iter().map(|era| {
         let clipping: Option<OldClipping> = by_field_names(&era.clipping)?;
-        let can_be_repeated = !clipping.as_ref().is_some_and(OldClipping::may_have_cut_a_tensor);
         Ok(import::Era {
             opened: by_field_names(&era.opened)?,
-            outdated: if can_be_repeated { era.outdated } else { era.opened.len() as u32 },
-            weights: era.weights.clone(),
             clipping: clipping.as_ref().map(OldClipping::converted),
-            exempt: by_field_names(&era.exempt)?,
+            was_trained_on: !era.opened.is_empty(),
+            was_scored: false,
+            is_still: false,
         })
     });
     Ok(import::OpenedSums {
         lineage: old.opened_sums.lineage.clone(),
         eras: eras.collect::<Result<_>>()?,
+        last_learned: Default::default(),
         restored_at: old.opened_sums.restored_at,
     })
 }

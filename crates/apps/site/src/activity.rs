@@ -161,7 +161,6 @@ impl<L: Link> Link for Recorded<L> {
             | SiteMessage::Complain(_) => Act::Shares,
             SiteMessage::Withdraw(withdrawal) => Act::Withdrew { cause: withdrawal.cause },
             SiteMessage::Reply(_) => Act::Proof,
-            SiteMessage::NoteWork(_) => Act::Offer,
         };
         self.activity.note(Some(message.round()), act, codec::encode(message).len() as u64);
         self.link.send(message).await

@@ -68,6 +68,4 @@ pub struct Trained {
     pub new_values: BTreeMap<String, Vec<u8>>,
     /// The trainer had learned that its time was up before it submitted.
     pub was_cut_short: bool,
-    /// If the site did not have the local tensors of the task's very version, the number of steps that had led to those it used.
-    pub other_tensors: Option<u64>,
 }

@@ -24,16 +24,6 @@ pub struct Median {
     pub position: u8,
 }
 
-/// Which of a sum's updates were clipped, as far as its size reports show that.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ClippedSites {
-    Nobody,
-    /// Some may have been clipped, and others not.
-    Mixed,
-    /// Every site that moved.
-    All,
-}
-
 impl Clipping {
     /// The bound as a valid class, whatever the coordinator sent.
     pub fn bound(self) -> Class {

@@ -108,8 +108,7 @@ impl fmt::Display for RepeatCause {
             Self::UpdatesGrew => "the updates of several sites outgrew the learned bound",
             Self::BoundsFixed => {
                 "it would have clipped more than clip_norm allows, and a wider bound would expose a site that an \
-                 aborted sum clipped; if this goes on, have the trainers take smaller steps, or have the root waive the \
-                 retry rule for every site of that sum with `wardround study sign-waiver`"
+                 aborted sum clipped; if this goes on, have the trainers take smaller steps, and see `wardround status`"
             }
             Self::SizeJumped => "the updates were far larger or smaller than in the last version",
             Self::Wrapped => "a value of the sum may have been too large for its word, so all words are now wider",

@@ -11,7 +11,7 @@ mod tensors;
 mod terms;
 mod weights;
 
-pub use clipping::{ClippedSites, Clipping, Median};
+pub use clipping::{Clipping, Median};
 pub use forecast::{Backoff, Forecast, Misfits, Plan, RepeatCause, Reported, Span};
 pub use size::{LIFT, PieceSize, Size, power_of_two};
 pub use tensors::Tensors;

@@ -52,7 +52,6 @@ fn why_aborted(reason: AbortReason) -> &'static str {
         AbortReason::TooFewKeys | AbortReason::TooFewDeals => "too few sites took part in it",
         AbortReason::TooFewUploads => "too few updates arrived",
         AbortReason::WindowRule => "too many neighbouring sites dropped out to unmask safely",
-        AbortReason::RetryRule => "its sum, beside an earlier one, would have exposed a site",
         AbortReason::TooFewConfirmations | AbortReason::TooFewShares => "too few sites helped to unmask it",
         AbortReason::BadShares => "a site dealt false shares of its secrets",
         AbortReason::SharesLost => "every node that held some of its encrypted shares was lost",
@@ -67,9 +66,8 @@ fn why_aborted(reason: AbortReason) -> &'static str {
         }
         AbortReason::OneSiteOutweighs => {
             "one or two sites had nearly all the weight, at least if the others that weigh most were the ones that did not \
-             change the model, so its sum could have shown a site's update; the study \
-             then lowers its cap on weights, unless that needs the root's permit (`wardround study sign-cap`) or a \
-             sum on this version has been opened already"
+             change the model, so its sum could have shown a site's update; if this goes on, have the root \
+             sign a lower max_samples"
         }
         AbortReason::SitesDisagree => {
             "the sites submitted different values of a tensor that has too few distinct values to be averaged safely; \

@@ -44,8 +44,6 @@ pub mod route {
     pub const RENEW: &str = "/v1/renew";
     /// `GET` the origin that an operator's `Order` must name, or `null` until the cluster has formed.
     pub const ORIGIN: &str = "/v1/origin";
-    /// `GET` the sites that a waiver would have to name after `study restore` to the version of a `VersionQuery`.
-    pub const EXPOSED: &str = "/v1/exposed";
     /// `POST` an `Operation`. Like every act of an operator, it takes an `OrderQuery`.
     pub const OPERATE: &str = "/v1/operate";
     /// `GET` the `ClusterConfig`.

@@ -6,7 +6,7 @@ use wardround_merkle::{Hash, Tree};
 use wardround_plan::Weights;
 use wardround_secagg::{ByRingIndex, End, RingIndex};
 
-use crate::{Context, Dealing, capped};
+use crate::{Context, Dealing};
 
 /// A member's index is its *ring index*: its place on the ring.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -50,8 +50,8 @@ impl Cohort {
         Tree::new(self.members.iter().map(codec::encode))
     }
 
-    pub fn weights(&self, cap: Option<u32>) -> Weights {
-        Weights::of(self.members.iter().map(|member| capped(member.dealing.body.weight, cap)))
+    pub fn weights(&self) -> Weights {
+        Weights::of(self.members.iter().map(|member| member.dealing.body.weight))
     }
 }
 

@@ -73,8 +73,6 @@ pub enum AbortReason {
     TooFewUploads,
     /// The uploads left gaps on the ring that colluders could have used.
     WindowRule,
-    /// Together with a sum opened earlier on this model, the set would have isolated a site.
-    RetryRule,
     TooFewConfirmations,
     TooFewShares,
     /// A dealer's shares did not recover its secret.

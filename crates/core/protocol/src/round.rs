@@ -11,7 +11,7 @@ use wardround_secagg::{
     Secret, Share, ShareKey,
 };
 
-use crate::{CapPermit, Charter, Version, capped};
+use crate::{Charter, Version};
 
 /// One round of one study. Each study numbers its rounds from 1, so a number alone names no round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -130,12 +130,8 @@ pub struct Context {
     pub cohort: wardround_merkle::Hash,
     pub ring: Ring,
     pub quorum: u32,
-    /// The weights of the whole cohort, under `weight_cap`.
+    /// The weights of the whole cohort.
     pub weights: Weights,
-    /// Set if the study has lowered the charter's cap on weights.
-    pub weight_cap: Option<u32>,
-    /// The root's permit for that cap, if the charter alone does not allow it.
-    pub cap_permit: Option<Box<Signed<CapPermit>>>,
     /// How updates are clipped and encoded. A study with differential privacy has the default plan.
     pub plan: Plan,
     /// With differential privacy: the seed of the rotation, which nobody could know until the cohort was logged.
@@ -313,11 +309,6 @@ pub fn binding(study: &Digest, round: u64, committee: &Digest, dealer: &Name, si
 }
 
 impl Context {
-    /// What a site that dealt this weight counts for in the round's sum.
-    pub fn capped(&self, weight: u32) -> u32 {
-        capped(weight, self.weight_cap)
-    }
-
     pub fn digest(&self) -> Digest {
         Digest::of_value("wardround context v2", self)
     }

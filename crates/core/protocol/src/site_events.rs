@@ -129,8 +129,6 @@ pub struct SiteEvents {
     pub model: Option<Enclosed>,
     /// It comes with an invitation, if the study has local tensors.
     pub kept_versions: Option<KeptVersions>,
-    /// The hash of a finished study's last model, if the cluster knows of no sum of updates that was opened on it.
-    pub unopened_model: Option<Digest>,
 }
 
 /// The versions whose local tensors a site may need again.
@@ -176,7 +174,6 @@ impl SiteEvents {
             leader: None,
             model: None,
             kept_versions: None,
-            unopened_model: None,
         }
     }
 }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use wardround_identity::Signed;
 
-use crate::{Complaint, Confirm, Deal, Keys, LockedRelease, Release, Reply, RoundId, Withdrawal, WorkNote};
+use crate::{Complaint, Confirm, Deal, Keys, LockedRelease, Release, Reply, RoundId, Withdrawal};
 
 /// All that a site sends in a round, other than its upload. Sending one twice is harmless.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -17,7 +17,6 @@ pub enum SiteMessage {
     Reply(Reply),
     Complain(Signed<Complaint>),
     LockedRelease(Signed<LockedRelease>),
-    NoteWork(Signed<WorkNote>),
 }
 
 impl SiteMessage {
@@ -29,7 +28,6 @@ impl SiteMessage {
             Self::Release(release) => release.body.study,
             Self::LockedRelease(release) => release.body.study,
             Self::Complain(complaint) => complaint.body.study,
-            Self::NoteWork(note) => note.body.study,
             Self::Withdraw(withdrawal) => withdrawal.study,
             Self::Reply(reply) => reply.study(),
         };
@@ -44,7 +42,6 @@ impl SiteMessage {
             Self::Release(release) => release.body.round,
             Self::LockedRelease(release) => release.body.round,
             Self::Complain(complaint) => complaint.body.round,
-            Self::NoteWork(note) => note.body.round,
             Self::Withdraw(withdrawal) => withdrawal.round,
             Self::Reply(reply) => reply.round(),
         }

@@ -48,9 +48,9 @@ pub struct Status {
     pub aborts: Option<Aborts>,
     #[serde(default)]
     pub encoding: EncodingStatus,
-    /// A quorum is online, but the retry rule lets no round start, or none finish without a site that keeps failing.
+    /// A quorum is online, but the next step cannot be taken safely.
     pub retry_blocked: bool,
-    /// What it waits for, or the waiver that a paused study needs after a restore from a backup. This names sites, so
+    /// What it waits for, or the waiver that a paused study needs after a restore from a backup. This may name sites, so
     /// only operators and auditors are told.
     pub retry_wait: Option<RetryWait>,
     /// Whose records and training the saved versions hold, or `None` before the first version. It names sites, so only
@@ -60,9 +60,7 @@ pub struct Status {
     pub stretch: Option<f64>,
     #[serde(default)]
     pub time_spent: TimeSpent,
-    /// Set if the study has lowered the charter's cap on weights.
-    pub weight_cap: Option<u32>,
-    /// Set if the online sites' weights call for a lower cap, which the study may not take.
+    /// Set if the online sites' weights are lopsided.
     pub cap_wait: Option<CapWait>,
     /// Set if the round under way cannot go on, or the next cannot start, until offline sites return.
     pub site_wait: Option<SiteWait>,

@@ -18,7 +18,7 @@ use wardround_words::{Width, Words, add_packed};
 use zeroize::Zeroize;
 
 use crate::trailer::trailer_bytes;
-use crate::{Charter, Context, Dealing, Obligation, Upload, UploadSize, capped};
+use crate::{Charter, Context, Dealing, Obligation, Upload, UploadSize};
 
 /// The width of the metrics' words.
 const METRIC_WIDTH: Width = Width::new(32).unwrap();
@@ -27,7 +27,6 @@ const METRIC_WIDTH: Width = Width::new(32).unwrap();
 #[derive(Clone, Debug)]
 pub struct UploadFormat {
     encoder: Encoder,
-    weight_cap: Option<u32>,
     /// The side of a noised round that is opened.
     side: Option<Side>,
     parameters: usize,
@@ -74,8 +73,7 @@ impl Context {
         charter: &Charter,
     ) -> Result<UploadFormat, FormatError> {
         let terms = if self.is_scoring { charter.scoring_terms() } else { charter.terms(layout) };
-        let format = UploadFormat::new(&terms, charter, &self.plan, self.weights, self.rotation)?;
-        Ok(UploadFormat { weight_cap: self.weight_cap, ..format })
+        UploadFormat::new(&terms, charter, &self.plan, self.weights, self.rotation)
     }
 }
 
@@ -131,15 +129,7 @@ impl UploadFormat {
             _ => return Err(FormatError::Rotation),
         };
         let parameters = terms.tensors.iter().map(|tensor| tensor.len).sum();
-        let mut format = UploadFormat {
-            encoder,
-            weight_cap: None,
-            side: None,
-            parameters,
-            marks,
-            metrics,
-            offsets: vec![0],
-        };
+        let mut format = UploadFormat { encoder, side: None, parameters, marks, metrics, offsets: vec![0] };
         for row in 0..=format.metrics_row() {
             let (width, len) = format.shape(row);
             format.offsets.push(format.offsets[row] + width.bytes(len) as u64);
@@ -182,10 +172,10 @@ impl UploadFormat {
         self.planned().map_or(self.layout().value_rows().end, Encoding::strips)
     }
 
-    /// What a site that dealt this weight must prove. This applies the round's cap on weights.
+    /// What a site that dealt this weight must prove.
     pub fn statement(&self, weight: u32) -> Statement {
         match &self.encoder {
-            Encoder::Planned(encoding) => encoding.statement(capped(weight, self.weight_cap)),
+            Encoder::Planned(encoding) => encoding.statement(weight),
             Encoder::Noised(encoding, _) => encoding.statement().clone(),
         }
     }

@@ -446,7 +446,6 @@ fn a_key_of_the_study_below_settings_is_refused_unless_the_study_is_signed_alrea
         "local = ['*bn*']",
         "clip_norm = 1.0",
         "max_abs_update = 0.1",
-        "least_weight_cap = 100",
         "exact_metrics = false",
         "least_cell = 11",
         "disclosure = { least_cell = 11 }",

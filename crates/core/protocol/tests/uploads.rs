@@ -51,13 +51,6 @@ fn a_round_has_a_rotation_only_with_noise_and_then_no_report_marks_or_metrics() 
 }
 
 #[test]
-fn a_site_above_the_cap_must_prove_what_one_at_the_cap_must() {
-    let format = format_of("", |context| context.weight_cap = Some(50)).unwrap();
-    assert_eq!(format.statement(100), format.statement(50));
-    assert_ne!(format.statement(49), format.statement(50));
-}
-
-#[test]
 fn any_bytes_add_up_word_by_word_whatever_their_padding_and_however_the_rows_are_split() {
     let (format, rng) = (noised().on(Some(wardround_secagg::Side::Minus)), &mut StdRng::seed_from_u64(1));
     assert!(
@@ -212,8 +205,6 @@ fn format_of(tables: &str, edit: impl Fn(&mut Context)) -> Result<UploadFormat, 
         ring: Ring::complete(3),
         quorum: 3,
         weights: Weights::of([100; 3]),
-        weight_cap: None,
-        cap_permit: None,
         plan: Plan::default(),
         rotation: None,
         is_scoring: false,

@@ -2,7 +2,6 @@
 //!
 //! Run it with `cargo run --release -p wardround-secagg --example costs`.
 
-use std::collections::BTreeSet;
 use std::hint::black_box;
 use std::time::Instant;
 
@@ -11,8 +10,7 @@ use rayon::prelude::*;
 use wardround_proofs::{Layout, Run};
 use wardround_secagg::{
     ByHolderIndex, ByRingIndex, DealTerms, Dealer, Delivery, EncryptedShares, HolderIndex, LEAST_HOLDERS,
-    Opened, Pass, Ring, RingIndex, Secret, Secrets, Unmasker, default_colluders, retry, shares_tree,
-    threshold,
+    Opened, Pass, Ring, RingIndex, Secret, Secrets, Unmasker, default_colluders, shares_tree, threshold,
 };
 use wardround_words::{Width, Words};
 
@@ -95,10 +93,6 @@ fn steps() {
         best_s(|| (0..3000).for_each(|_| round_trip(&encrypted_shares, &bytes))),
     );
     report("size a ring for 3,000 sites", best_s(|| Ring::for_cohort(black_box(3000), 2000, 30)));
-    let mut rng = StdRng::seed_from_u64(1);
-    let sets: Vec<BTreeSet<_>> =
-        (0..13).map(|_| (0..3000).filter(|_| rng.random_ratio(2, 3)).collect()).collect();
-    report("retry rule, 3,000 sites and 12 opened sets", best_s(|| retry::is_safe(&sets[1..], &sets[0])));
 }
 
 fn round_trip(encrypted_shares: &[EncryptedShares], bytes: &[u8]) {

@@ -85,8 +85,6 @@ pub enum Misbehaviour {
     WrongRing,
     #[error("the weights are not the cohort's, or not within the charter's cap")]
     WrongWeights,
-    #[error("the round has a cap on weights that the root has not signed for")]
-    UnsignedCap,
     #[error("one of the counted sites outweighs the rest, so their sum would show its update")]
     LopsidedSum,
     #[error("no encoding fits the model, the charter and the weights")]

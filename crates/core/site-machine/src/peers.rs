@@ -115,5 +115,5 @@ fn check_dealing(context: &Context, member: &Member, may_only_score: bool) -> Re
     )?;
     require(dealing.committee == context.committee, Misbehaviour::DealtElsewhere { site: site() })?;
     let weights = u32::from(!may_only_score)..=context.weights.heaviest;
-    require(weights.contains(&context.capped(dealing.weight)), Misbehaviour::WrongWeights)
+    require(weights.contains(&dealing.weight), Misbehaviour::WrongWeights)
 }

@@ -172,11 +172,6 @@ impl Client {
         self.retry(self.silence(), Node::sites).await
     }
 
-    /// The sites that a waiver would have to name before the study could go on from this earlier version.
-    pub async fn exposed_by_going_back(&self, to: u64) -> Result<Vec<Name>, Error> {
-        self.retry(self.silence(), |node| node.exposed_by_going_back(to)).await
-    }
-
     pub async fn cluster(&self) -> Result<ClusterStatus, Error> {
         self.retry(self.silence(), Node::cluster).await
     }

@@ -188,11 +188,6 @@ impl Node {
             .await
     }
 
-    pub async fn exposed_by_going_back(&self, to: u64) -> Result<Vec<Name>, Error> {
-        let query = VersionQuery { number: Some(to) };
-        self.json(self.http.get(self.at(route::EXPOSED)).query(&self.about).query(&query)).await
-    }
-
     pub async fn versions(&self) -> Result<Vec<ListedVersion>, Error> {
         self.get(route::VERSIONS, &self.about).await
     }

@@ -12,8 +12,6 @@ mod one_log;
 mod proofs;
 mod quorum;
 mod receipts;
-pub mod retry;
-mod terms;
 mod verdicts;
 mod versions;
 mod weights;
@@ -21,13 +19,12 @@ mod weights;
 use crate::Run;
 use crate::findings::Findings;
 
-pub const ALL: [fn(&Run, &mut Findings); 16] = [
+pub const ALL: [fn(&Run, &mut Findings); 15] = [
     quorum::check,
     durability::check,
     versions::check,
     masks::check,
     holders::check,
-    retry::check,
     admission::check,
     verdicts::check,
     receipts::check,

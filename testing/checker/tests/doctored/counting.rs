@@ -51,16 +51,6 @@ fn a_round_that_is_neither_saved_nor_aborted_is_caught() {
 }
 
 #[test]
-fn a_cap_that_the_weights_did_not_call_for_is_caught() {
-    let lowered =
-        json!({"kind": "cap_lowered", "round": 1, "weight_cap": 7, "weights": {"a": 99, "b": 7, "c": 7}});
-    breaks("weights.cap_called_for", |story| story.line(json!({"kind": "saved"}))["weight_cap"] = json!(7));
-    for rule in ["weights.cap_called_for", "weights.one_cap_on_a_model"] {
-        breaks(rule, |story| story.insert_above(json!({"kind": "saved"}), lowered.clone()));
-    }
-}
-
-#[test]
 fn a_version_that_one_site_outweighs_is_caught() {
     breaks("weights.hide_each_site", |story| acceptance(story)["weight"] = json!(1000));
 }

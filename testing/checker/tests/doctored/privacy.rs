@@ -23,10 +23,6 @@ fn show_holders(story: &mut Story, field: &str, value: &str) {
         .for_each(|site_events| site_events["reply"]["counted"][field] = value.into());
 }
 
-fn retry_without_one_site(story: &mut Story) {
-    story.line(json!({"kind": "sealed", "round": 3}))["sites"] = json!(["a", "b", "c", "d"]);
-}
-
 #[test]
 fn two_uploads_under_one_set_of_masks_are_caught() {
     breaks("masks.one_update", |story| send_another(story, "offer", "hash"));
@@ -122,85 +118,4 @@ fn a_seed_of_an_absent_site_or_the_mask_key_of_a_counted_one_is_caught() {
 #[test]
 fn a_holder_that_releases_two_sets_of_shares_is_caught() {
     breaks("holders.one_release", |story| send_another(story, "release", "shares"));
-}
-
-#[test]
-fn a_retry_may_isolate_only_the_sites_that_a_waiver_names() {
-    breaks("retry.isolates_nobody", retry_without_one_site);
-    let isolates_after_waiving = |site: &str| {
-        let broken = broken_by(|story| {
-            retry_without_one_site(story);
-            let waiver = json!({"body": {"sites": [site]}, "signature": ""});
-            let line = json!({"kind": "retry_allowed", "waiver": waiver});
-            story.insert_above(json!({"kind": "invited", "round": 3}), line);
-        });
-        broken.contains(&"retry.isolates_nobody")
-    };
-    assert_eq!(["e", "d"].map(isolates_after_waiving), [false, true]);
-}
-
-#[test]
-fn neither_a_deadline_nor_a_conviction_lets_a_retry_isolate_a_site() {
-    for line in [
-        json!({"kind": "retry_deadline_passed", "sites": ["e"]}),
-        json!({"kind": "convicted", "round": 2, "site": "e"}),
-    ] {
-        breaks("retry.isolates_nobody", |story| {
-            retry_without_one_site(story);
-            story.insert_above(json!({"kind": "invited", "round": 3}), line.clone());
-        });
-    }
-}
-
-#[test]
-fn a_waiver_for_the_rest_of_a_sum_does_not_let_a_retry_isolate_a_site() {
-    breaks("retry.isolates_nobody", |story| {
-        retry_without_one_site(story);
-        let waiver = json!({"body": {"sites": ["a", "b", "c", "d"]}, "signature": ""});
-        story.insert_above(
-            json!({"kind": "invited", "round": 3}),
-            json!({"kind": "retry_allowed", "waiver": waiver}),
-        );
-    });
-}
-
-#[test]
-fn a_saved_set_that_is_sealed_again_after_a_restore_is_caught() {
-    breaks("retry.hides_changes", |story| {
-        let first = story.line(json!({"kind": "sealed", "round": 1}))["sites"].clone();
-        story.line(json!({"kind": "sealed", "round": 3}))["sites"] = first;
-        let restored = json!({"kind": "restored", "version": 2, "from_version": 0});
-        story.insert_above(json!({"kind": "invited", "round": 3}), restored);
-    });
-}
-
-/// Goes back to the version, and makes these steps. Each letter is a site, and a step that is `true` is one of zeros.
-fn go_back_and_step(story: &mut Story, from_version: u64, steps: &[(&str, bool)]) {
-    let mut add = |line| story.insert_above(json!({"kind": "study_finished"}), line);
-    let first = 10 * steps.len();
-    add(json!({"kind": "restored", "version": first, "from_version": from_version}));
-    for (round, &(letters, is_zero)) in (first + 1..).zip(steps) {
-        let sites = Vec::from_iter(letters.chars());
-        let idle_sites = Vec::from_iter(is_zero.then_some(sites.len()));
-        add(json!({"kind": "sealed", "round": round, "sites": sites}));
-        add(json!({"kind": "opened", "round": round, "idle_sites": idle_sites}));
-        add(
-            json!({"kind": "saved", "round": round, "version": round, "hash": "", "parent": "", "sites": sites}),
-        );
-    }
-}
-
-#[test]
-fn a_step_of_zeros_on_one_of_two_passes_hides_no_isolated_site() {
-    let isolates = |first: &[_], second: &[_]| {
-        let broken = broken_by(|story| {
-            go_back_and_step(story, 2, first);
-            go_back_and_step(story, 2, second);
-        });
-        broken.contains(&"retry.isolates_nobody")
-    };
-    assert!(isolates(&[("abcde", false)], &[("abcde", true), ("abcd", false)]));
-    assert!(isolates(&[("abcd", true), ("abcde", false)], &[("abcd", false)]));
-    assert!(!isolates(&[("abcde", false)], &[("abcde", false), ("abcd", false)]));
-    assert!(!isolates(&[("abcd", true), ("abcde", false)], &[("abcde", false)]));
 }

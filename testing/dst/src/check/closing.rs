@@ -12,8 +12,6 @@ use crate::time::TRAINING_MS;
 pub struct Watch {
     invited: Vec<Name>,
     invited_at: Ms,
-    /// Whether a sum on the present model may have been opened. The retry rule can then leave sites out.
-    is_a_retry: bool,
     /// Whether the last amendment has set `inclusion` to 0, so that a round closes as soon as it has its quorum.
     is_amended_to_hurry: bool,
     /// The same as of this round's invitation.
@@ -35,8 +33,6 @@ impl Watch {
                     (self.invited, self.invited_at) = (sites.clone(), env.now);
                     self.hurries = self.is_amended_to_hurry;
                 }
-                Event::Opened { .. } => self.is_a_retry = true,
-                Event::Saved { .. } => self.is_a_retry = false,
                 Event::Sealed { round, sites } => self.judge_seal(env, *round, sites)?,
                 _ => {}
             }
@@ -47,11 +43,7 @@ impl Watch {
     fn judge_seal(&self, env: &Env, round: u64, counted: &[Name]) -> Finding {
         let age = env.now - self.invited_at + LOOK_INTERVAL;
         let links_are_sound = env.plan.storm.to_sites == Weather::default();
-        if env.plan.inclusion_hundredths == 0
-            || self.hurries
-            || age >= env.plan.time_box
-            || self.is_a_retry
-            || !links_are_sound
+        if env.plan.inclusion_hundredths == 0 || self.hurries || age >= env.plan.time_box || !links_are_sound
         {
             return Ok(());
         }

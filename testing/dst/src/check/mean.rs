@@ -23,7 +23,7 @@ pub fn check(env: &Env) -> Finding {
         match event {
             Event::Accepted { round, site, hash, .. } => _ = uploads.insert((round, site), hash),
             Event::Restored { .. } => last_step.fill(0.0),
-            Event::Saved { round, version, hash, parent, sites, weight_cap, clipped_sites, .. } => {
+            Event::Saved { round, version, hash, parent, sites, clipped_sites, .. } => {
                 let transcript = &env.history.study.rounds[round];
                 let counted = sites.iter().map(|site| transcript.updates.get(uploads.get(&(round, site))?));
                 let counted: Vec<_> =
@@ -38,12 +38,8 @@ pub fn check(env: &Env) -> Finding {
                     last_step = step;
                     continue;
                 }
-                let (mean, size) = weighted_mean(
-                    &counted,
-                    weight_cap.unwrap_or(MAX_WEIGHT),
-                    clipping(transcript, *clipped_sites, env).as_ref(),
-                    env,
-                );
+                let (mean, size) =
+                    weighted_mean(&counted, clipping(transcript, *clipped_sites, env).as_ref(), env);
                 for (index, last) in last_step.iter_mut().enumerate() {
                     let (step, expected) = (new[index] - old[index], mean[index] + env.plan.momentum * *last);
                     let rounding = 2.0 * f64::from(f32::EPSILON) * (new[index].abs() + old[index].abs());
@@ -78,8 +74,8 @@ fn check_noised_mean(mut mean: Vec<f64>, updates: &[&Update], terms: &Privacy) -
 }
 
 /// And the largest value that went into it, after clipping.
-fn weighted_mean(updates: &[&Update], cap: u32, clipping: Option<&Encoding>, env: &Env) -> (Vec<f64>, f64) {
-    let weight = |update: &Update| update.samples.min(cap.into()) as f64;
+fn weighted_mean(updates: &[&Update], clipping: Option<&Encoding>, env: &Env) -> (Vec<f64>, f64) {
+    let weight = |update: &Update| update.samples.min(MAX_WEIGHT.into()) as f64;
     let total: f64 = updates.iter().map(|update| weight(update)).sum();
     let (mut mean, mut largest) = (vec![0.0; env.plan.parameters + env.plan.frozen_values], 0.0);
     let bound = clipping.map_or(f64::INFINITY, Encoding::bound);

@@ -18,7 +18,6 @@ mod mean;
 mod pool;
 mod privacy;
 mod progress;
-mod retry;
 mod seal;
 mod shares;
 pub(crate) mod sums;
@@ -26,7 +25,6 @@ mod verdicts;
 mod write_ahead;
 
 pub(crate) use self::leftovers::leftovers;
-pub(crate) use self::retry::{has_a_safe_set, names_few_enough, undone_step};
 pub(crate) use self::verdicts::judge_entry;
 use crate::env::Env;
 
@@ -53,7 +51,6 @@ pub(crate) fn judge(env: &Env) -> Vec<Violation> {
         (Promise::Audit, audit::check(env)),
         (Promise::Privacy, privacy::check(env)),
         (Promise::WriteAheadRecord, write_ahead::check(env)),
-        (Promise::RetryRule, retry::check(env)),
         (Promise::Honesty, honesty::check(env)),
         (Promise::Cheats, cheats::check(env)),
     ])

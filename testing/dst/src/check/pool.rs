@@ -43,13 +43,6 @@ impl Pool {
         self.0.keys().any(|&(_, secret)| secret == wanted)
     }
 
-    /// Whether any holder gave a share of a seed that masks an update.
-    pub fn opens_updates(round: &Transcript) -> bool {
-        let (pool, is_noised) =
-            (Self::of(round), round.holding.iter().any(|it| it.context.rotation.is_some()));
-        pool.has_any(Secret::SelfSeed) || is_noised && pool.has_any(Secret::ReportSeed)
-    }
-
     pub fn holder_indices(&self, dealer: RingIndex, secret: Secret) -> BTreeSet<HolderIndex> {
         self.0.get(&(dealer, secret)).cloned().unwrap_or_default()
     }

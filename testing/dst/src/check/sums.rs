@@ -3,7 +3,6 @@
 use wardround_model::{Model, is_pooled};
 use wardround_protocol::Event;
 
-use super::retry::Eras;
 use super::{Finding, ensure};
 use crate::env::Env;
 
@@ -13,16 +12,8 @@ pub fn part(site: usize, round: u64) -> [f64; 2] {
 }
 
 pub fn check(env: &Env) -> Finding {
-    let mut eras = Eras::default();
     for event in env.history.events().filter(|_| env.plan.has_sums) {
-        let before = eras.newest();
-        eras.note(event, env);
         let Event::Saved { round, version, hash, sites, .. } = event else { continue };
-        ensure!(
-            before.may_follow_the_last_version(sites, env),
-            "version {version} has other sites than the last, and no waiver names them"
-        );
-
         let mut expected = [0.0, 0.0, sites.len() as f64];
         for site in sites.iter().filter_map(|site| env.cast.number_of(site)) {
             expected.iter_mut().zip(part(site, *round)).for_each(|(total, value)| *total += value);

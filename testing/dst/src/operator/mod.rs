@@ -1,5 +1,4 @@
-//! The operator starts the study, meddles during the storm, and ends its own pauses. Its only help to the study is to
-//! apply the waivers that the root has signed.
+//! The operator starts the study, meddles during the storm, and ends its own pauses.
 //!
 //! It also reads from the nodes, for the checkers. All of it goes through the real client.
 
@@ -98,11 +97,6 @@ async fn end_pauses_and_waits() {
             operate(env::with(|env| env.cast.steer(Steering::Resume))).await;
         }
         upkeep::go_on_if_stopped_early().await;
-        for study in env::with(|env| env.studies()) {
-            if let Some(waiver) = about(study, |env| env.needed_waiver()) {
-                operate(waiver).await;
-            }
-        }
     }
 }
 

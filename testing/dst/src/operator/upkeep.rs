@@ -12,7 +12,8 @@ use wardround_coordinator::backup::{self, Options, Snapshot};
 use wardround_identity::Membership;
 use wardround_ledger::{Backup, Study};
 use wardround_protocol::{
-    AuditQuery, Graph, Operation, Restoration, Retention, RetryWait, RetryWaiver, Settings, Steering, Version,
+    AuditQuery, Graph, Operation, Restoration, RestoreWaiver, Retention, RetryWait, Settings, Steering,
+    Version,
 };
 
 use super::requests::{client, operate, whole};
@@ -49,13 +50,8 @@ pub async fn restore_the_cluster_and_go_back() {
         panic!("a restored study waits for its waiver")
     };
     steer(|env, study| {
-        let waiver = RetryWaiver {
-            study: study.digest,
-            version: 0,
-            sites: Vec::new(),
-            after_backup: Some(restored_at),
-        };
-        Steering::AllowRetry(env.cast.root.sign(waiver))
+        let waiver = RestoreWaiver { study: study.digest, version: 0, after_backup: restored_at };
+        Steering::WaiveRestore(env.cast.root.sign(waiver))
     })
     .await;
     go_back().await;
@@ -116,7 +112,11 @@ async fn amend() {
 
 /// A late copy of the order may stop the study at any time, so `end_pauses_and_waits` is what lets it go on.
 async fn stop_for_a_while() {
-    steer(|_, _| Steering::Stop).await;
+    let act =
+        env::with(
+            |env| if env.log.cursor().round % 2 == 0 { Steering::Stop } else { Steering::StopAfterRound },
+        );
+    steer(|_, _| act).await;
 }
 
 pub async fn go_on_if_stopped_early() {
@@ -133,7 +133,6 @@ async fn go_back() {
         Steering::Restore(env.cast.root.sign(Restoration { study: study.digest, from_version, version }))
     })
     .await;
-    operate(env::with(|env| env.cast.waive(version, Vec::new()))).await;
 }
 
 async fn archive() {

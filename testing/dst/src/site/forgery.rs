@@ -35,7 +35,7 @@ impl Forgery {
         let format = &placement.context.format(base.layout(), charter).expect("the agent has masked in it");
         let (dealing, update) =
             (&placement.own.member.dealing.body, &Update::from_flat(base.layout(), update));
-        let weight = placement.context.capped(dealing.weight);
+        let weight = dealing.weight;
         let contribution = Contribution { trained: Trained { update, base }, sums: &[], weight, seed: 0 };
         let encoded =
             format.planned().expect("cheats have no noise").encode(contribution).expect("it is in range");

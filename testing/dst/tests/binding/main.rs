@@ -53,8 +53,6 @@ const HARMLESS: &[&str] = &[
     ".kept_versions.in_backups[]",
     ".kept_versions.only",
     ".kept_versions.only[]",
-    // Nor this. It frees a model for other studies only if the agent has itself heard of no sum on it.
-    ".unopened_model",
     // These only send the agent to another node, and have it offer its next share key early.
     ".leader",
     ".stepped_aside",

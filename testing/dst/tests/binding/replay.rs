@@ -5,8 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use wardround_fixtures::{CurrentStudy, zeros};
 use wardround_model::{Trained, Update};
 use wardround_protocol::{
-    CapPermit, Charter, Enclosed, KeepUp, KeptVersions, Placement, Restoration, SiteEvent, SiteEvents, Stage,
-    Steering,
+    Charter, Enclosed, KeepUp, KeptVersions, Placement, Restoration, SiteEvent, SiteEvents, Stage, Steering,
 };
 use wardround_secagg::Secrets;
 use wardround_site::machine::{Effect, Input, TrainJob};
@@ -71,13 +70,6 @@ impl Recording {
         gone_back.flips = 1;
         gone_back.save(2);
 
-        // Only a study whose cap on weights is below the charter's least shows its sites the root's permit.
-        let mut capped = Alliance::new(5, &format!("{STUDY}least_weight_cap = 20"));
-        capped.hospitals[HOSTILE].step(Input::Samples(5000));
-        capped.steer(Steering::AllowCap(root.sign(CapPermit { study: capped.study(), least_weight_cap: 5 })));
-        capped.flips = 1;
-        capped.save(2);
-
         // Only a study with noise has a rotation. Its noise is zero here, so that a replay draws the same.
         const PRIVACY: &str =
             "[privacy]\nunit = 'hospital'\nepsilon = 1e4\ndelta = 1e-6\nclip = 0.1\nuploads = 5\n";
@@ -85,7 +77,7 @@ impl Recording {
         noised.hospitals.iter_mut().for_each(|site| site.sample = |_| 0);
         noised.flips = 1;
         noised.save(1);
-        [alliance, with_median, gone_back, capped, noised].into_iter().flat_map(Self::of).collect()
+        [alliance, with_median, gone_back, noised].into_iter().flat_map(Self::of).collect()
     }
 
     fn of(alliance: Alliance) -> Vec<Self> {
@@ -102,7 +94,6 @@ impl Recording {
             first.charter = vec![1, 2];
             first.kept_versions =
                 Some(KeptVersions { only: Some(vec![1, 2]), in_backups: vec![0], best: Some(1) });
-            first.unopened_model = Some(Default::default());
             let bytes = vec![1, 2].into();
             first.model = Some(if number % 2 == 0 {
                 Enclosed::CompactStep(bytes)

@@ -48,8 +48,7 @@ fn poison_that_is_aimed_once_the_rotation_is_known_is_never_saved_and_convicts_i
     alliance.save(1);
     assert_eq!((alliance.rounds_lost(), alliance.convicted()), (1, vec![0]));
     assert_eq!(offences(&alliance), ["false_answer"]);
-    // The retry rule leaves two more sites out, so that the two sums differ by three.
-    assert_harmless(&alliance, SITES - 3);
+    assert_harmless(&alliance, SITES - 1);
 }
 
 /// If the site knew the side, each upload would gain 0.8 of its noise's deviation. Chance alone gives about 0.09.

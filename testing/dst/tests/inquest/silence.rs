@@ -140,16 +140,13 @@ fn a_pause_is_no_standstill_and_brings_no_suspended_site_back() {
     assert_eq!(alliance.ledger.cursor().round, 3);
 }
 
-/// A sum without the cheat, set against the spoiled one, would show the update that it committed to.
 #[test]
-fn with_one_site_to_spare_the_root_must_let_the_study_go_on_without_the_cheat() {
+fn with_one_site_to_spare_the_study_goes_on_without_the_cheat() {
     for (defence, rounds) in [(Defence::Bluff, 1), (Defence::Silence, 2)] {
         let mut alliance = Alliance::new(8, "invite = 8\nquorum = 7\ncolluders = 1");
         alliance.counts_all = true;
         alliance.save(1);
         alliance.plot = Plot::new([CHEAT], Garbage::Noise, defence);
-        alliance.run_for(3 * LONG);
-        assert_eq!((alliance.version(), alliance.waive_as_asked()), (1, vec![CHEAT]));
         alliance.save(2);
         assert_eq!(alliance.rounds_lost(), rounds);
         assert_clean(&mut alliance);

@@ -68,7 +68,6 @@ fn an_honest_wrap_blames_no_site_and_no_node_even_if_a_sites_own_values_wrapped(
 #[test]
 fn a_site_that_is_away_after_a_wrap_answers_when_it_returns_and_is_clear_at_once() {
     let mut alliance = after_a_wrap(1, BEYOND_ITS_WORDS);
-    // The retry rule needs three sites to stay away.
     alliance.hospitals[..3].iter_mut().for_each(|site| site.away_through = u64::MAX);
     alliance.save(1);
     assert_eq!(alliance.suspended(), [0, 1, 2]);
@@ -157,7 +156,6 @@ fn a_site_that_reboots_after_each_wrap_sits_out_two_versions_from_the_second_tim
     assert_clean(&mut alliance);
 }
 
-/// With one site to spare, it is the retry rule that needs them all.
 #[test]
 fn a_reboot_after_a_wrap_does_not_delay_a_study_that_needs_every_site() {
     for quorum in [SITES, SITES - 1] {

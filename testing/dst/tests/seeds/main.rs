@@ -64,7 +64,6 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
     assert!(summary.failures.is_empty(), "{summary}");
     let rare = [
         "aborted: Recalibrate",
-        "aborted: RetryRule",
         "aborted: TooFewConfirmations",
         "intruder: a flood was counted exactly",
         "log: a storing node had restarted",

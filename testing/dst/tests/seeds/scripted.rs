@@ -39,8 +39,8 @@ fn a_round_whose_encrypted_shares_are_on_no_disk_is_aborted_and_the_study_goes_o
 }
 
 #[test]
-fn a_revoked_site_of_an_opened_sum_is_exposed_only_once_the_root_has_waived_its_protection() {
-    assert_finishes_by(Script::RevokedAfterOpening, "study: the root waived the retry rule");
+fn a_study_goes_on_although_a_site_of_an_opened_sum_is_revoked() {
+    assert_finishes_by(Script::RevokedAfterOpening, "round: saved");
 }
 
 #[test]

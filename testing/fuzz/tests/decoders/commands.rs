@@ -172,7 +172,7 @@ fn authorized(mut command: Command) -> Command {
         Command::Archive { by, .. } => *by = operator(),
         Command::Operate { by, operation, .. } => {
             *by = operator();
-            if let Operation::Steer { act: Steering::AllowRetry(waiver), .. } = operation {
+            if let Operation::Steer { act: Steering::WaiveRestore(waiver), .. } = operation {
                 *waiver = root().sign(waiver.body.clone());
             }
         }

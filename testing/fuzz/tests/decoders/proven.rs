@@ -17,7 +17,7 @@ fn no_context_gives_a_format_that_upsets_a_site() {
     let clipping =
         Clipping { bound: Some(80), median: Some(Median { class: 70, position: 9 }), is_fixed: false };
     let plan = Plan { clipping, tensors: vec![Some(span), None, Some(span)], has_safe_widths: false };
-    fuzz_value("context", &[Context { plan, weight_cap: Some(50), ..placement().context }], |context| {
+    fuzz_value("context", &[Context { plan, ..placement().context }], |context| {
         if let Ok(format) = context.format(model.layout(), charter) {
             assert!(format.body_bytes(context.weights.heaviest) < 1 << 20);
         }

@@ -67,9 +67,6 @@ pub enum Request {
         round: u64,
         ring_index: RingIndex,
     },
-    NoteWork {
-        round: u64,
-    },
     Withdraw {
         round: u64,
         cause: WithdrawalCause,
@@ -254,7 +251,6 @@ impl From<&SiteMessage> for Request {
                 shares: Digest::of_value("wardround sim release", &signed.body.shares),
             },
             SiteMessage::Reply(_) => Self::Answer { round },
-            SiteMessage::NoteWork(_) => Self::NoteWork { round },
             SiteMessage::Complain(signed) => Self::Complain { round, ring_index: signed.body.ring_index },
             SiteMessage::Withdraw(withdrawal) => Self::Withdraw { round, cause: withdrawal.cause },
         }

@@ -89,7 +89,6 @@ pub async fn play(folder: RunFolder, venue: Venue, settings: toml::Table) -> any
         played = director.run(&mut asks, &mut lines[0], &mut further) => played,
         () = sleep(seconds(limit_s)) => Err(anyhow!("stalled: the study had not finished after {limit_s} s")),
         _ = own_failures::first("the runner") => Err(anyhow!("the run was broken off")),
-        Err(error) = inject::operator::attend(&stage), if !scenario.expect.unattended => Err(error),
         never = load.watch() => match never {},
     };
     further.shutdown().await;

@@ -272,7 +272,7 @@ impl<'a> Forge<'a> {
     }
 
     fn weight(&self) -> u32 {
-        self.placement.context.capped(self.placement.own.member.dealing.body.weight)
+        self.placement.own.member.dealing.body.weight
     }
 
     fn change_values(&mut self, row: usize, edit: impl FnOnce(&mut [i64])) {

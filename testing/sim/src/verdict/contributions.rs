@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::Context;
 use rayon::prelude::*;
 use wardround_identity::{Digest, Name};
-use wardround_protocol::{Event, capped};
+use wardround_protocol::Event;
 
 use super::timeline::{Saved, Timeline};
 use crate::record::{Entry, Fact, Spike};
@@ -87,7 +87,7 @@ impl<'a> Contributions<'a> {
         }
         let boast = accepted.filter(|_| self.boasters.contains(&name));
         let boast = boast.map(|(weight, _)| world.scenario.declared.max_samples.min(*weight));
-        let weight = capped(boast.unwrap_or_else(|| world.samples(site) as u32), saved.weight_cap);
+        let weight = boast.unwrap_or_else(|| world.samples(site) as u32);
         Some(Counted { weight, share: 0.0, update })
     }
 

@@ -32,7 +32,6 @@ pub struct Saved {
     pub round: u64,
     pub hash: Digest,
     pub sites: Vec<Name>,
-    pub weight_cap: Option<u32>,
     pub clipped_sites: u32,
     pub clip_norm: Option<f32>,
     pub zeroed_variances: u64,
@@ -122,15 +121,7 @@ impl<'a> Timeline<'a> {
             return;
         }
         if let Event::Saved {
-            round,
-            version,
-            hash,
-            sites,
-            weight_cap,
-            clipped_sites,
-            clip_norm,
-            zeroed_variances,
-            ..
+            round, version, hash, sites, clipped_sites, clip_norm, zeroed_variances, ..
         } = line.event.clone()
         {
             let seen_us = *self.seen_us.entry(version).or_insert(at_us);
@@ -139,7 +130,6 @@ impl<'a> Timeline<'a> {
                 round,
                 hash,
                 sites,
-                weight_cap,
                 clipped_sites,
                 clip_norm,
                 zeroed_variances: zeroed_variances.unwrap_or(0),

@@ -124,7 +124,7 @@ fn each_trouble_raises_its_own_concern_which_the_runbook_explains() {
         (
             |look| {
                 look.status.stage = wardround_protocol::Stage::Ended;
-                look.status.cap_wait = from_value(json!({"obstacle": {"kind": "unsigned"}})).unwrap();
+                look.status.cap_wait = from_value(json!({})).unwrap();
             },
             "UnequalWeights",
             Level::Critical,

@@ -5,7 +5,7 @@ use wardround_identity::{Name, Root, Time};
 use wardround_ledger::{Authority, Command, Decision, Entry, Outcome, Study};
 use wardround_legacy::ledger as old;
 use wardround_plan::{Clipping, Forecast};
-use wardround_protocol::{Act, Authorship, Operation, Order, Restoration, RetryWait, Standing, Steering};
+use wardround_protocol::{Act, Authorship, Operation, Order, Restoration, Standing, Steering};
 
 use super::*;
 use crate::convert;
@@ -50,17 +50,6 @@ fn a_restore_after_the_migration_clips_as_the_old_release_did_on_that_model() {
         migrated.study().forecast().plan.clipping,
         Clipping { bound: Some(70), median: None, is_fixed: true }
     );
-}
-
-#[test]
-fn the_same_sites_repeat_an_opened_sum_unless_it_may_have_cut_one_of_their_tensors() {
-    for (tensors_bounds, may_repeat) in [([95, 95], true), ([95, 60], false)] {
-        let migrated = Migrated::new("sealed", |study| {
-            study.opened_sums.newest_era().clipping = fixed_at(&tensors_bounds)
-        });
-        let wait = migrated.study().retry_wait(migrated.ledger.roster(), migrated.at, |_| true);
-        assert_eq!(matches!(wait, Some(RetryWait::Sites { .. })), !may_repeat, "{wait:?}");
-    }
 }
 
 #[test]

@@ -1,9 +1,9 @@
 //! The agent's loop: feeds the state machine, and runs each effect as a task whose result is the next input.
 
+use std::mem;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{io, mem};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -36,7 +36,6 @@ use super::stopped::Stopped;
 use super::store::MemoryFile;
 use super::terms_log::TermsLog;
 use super::training::Training;
-use super::training::unopened::Unopened;
 use super::training::uplink::Uplink;
 use super::training::used_models::UsedModels;
 use super::under_way::UnderWay;
@@ -72,10 +71,6 @@ pub(super) struct Driver<T, L> {
     round_began: Instant,
     /// What came with the last invitation.
     kept_versions: KeptVersions,
-    used_models: Option<UsedModels>,
-    unopened: Unopened,
-    /// Whether the kit may have a note that the present model is unopened.
-    may_have_note: bool,
 }
 
 /// All that the agent keeps on disk.
@@ -103,8 +98,6 @@ struct RoundTasks {
     work_stopped: CancellationToken,
     /// Cancelled when the message last queued has its answer.
     last_message: Option<CancellationToken>,
-    /// If the site has sent a work note, this is cancelled when the nodes have taken it.
-    work_noted: Option<CancellationToken>,
     messages: UnderWay<Digest>,
     keeping_up: UnderWay<()>,
     upload: Option<AbortHandle>,
@@ -122,8 +115,6 @@ impl<T: Trainer, L: Link> Driver<T, L> {
     ) -> Self {
         let Records { store, kept_upload, receipts, evidence, spending, used_models, space } = records;
         let uplink = Uplink::default();
-        let noted =
-            used_models.as_ref().and_then(|it| it.resume(&it.note(&approval.study, approval.charter)));
         Self {
             hold: nodes.timing.delayed_answer(),
             nodes: Arc::new(nodes),
@@ -141,7 +132,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
                 uplink.clone(),
                 spending.clone(),
                 space,
-                used_models.clone(),
+                used_models,
                 blur_secret,
             ))),
             jobs: Jobs { workers: Workers::default(), spending, uplink },
@@ -153,9 +144,6 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             has_told_of_other_studies: false,
             round_began: Instant::now(),
             kept_versions: KeptVersions::default(),
-            used_models,
-            unopened: Unopened::after(noted),
-            may_have_note: true,
         }
     }
 
@@ -190,7 +178,6 @@ impl<T: Trainer, L: Link> Driver<T, L> {
                 if let Some(kept) = site_events.kept_versions.take() {
                     self.kept_versions = kept;
                 }
-                self.free_unopened_model(site_events).await?;
                 self.check_other_studies(site_events)?;
                 self.check_approval(site_events).await?;
                 self.policy_filter.filter(&site, site_events);
@@ -253,39 +240,6 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             self.spawn_until(self.study_over.clone(), async move {
                 Ok(Some(Input::Samples(samples_of(&mut training.trainer, &nodes).await)))
             });
-        }
-    }
-
-    async fn free_unopened_model(&mut self, site_events: &SiteEvents) -> Result<(), Stopped> {
-        let finding = self.unopened.hear(site_events);
-        let Some(record) = self.used_models.clone() else { return Ok(()) };
-        let is_sealed = (Stage::Confirm..Stage::Ended).contains(&site_events.cursor.stage);
-        if (finding.is_some() || is_sealed || site_events.finished) && mem::take(&mut self.may_have_note) {
-            let (note, has_ended) =
-                (record.note(&self.approval.study, self.approval.charter), site_events.finished);
-            blocking(move || match note.is_freed() && !has_ended {
-                true => {
-                    Err(io::Error::other("another study has taken this one's model; start the agent again"))
-                }
-                false => note.remove(),
-            })
-            .await?;
-        }
-        if let Some(finding) = finding
-            && let Some(line) = record.settle(finding)
-            && let Err(error) = blocking(move || record.append(&line)).await
-        {
-            warn!(%error, "the kit cannot record that the study's last model is unused, so the site will refuse it in others");
-        }
-        Ok(())
-    }
-
-    /// Without the note the site only refuses more, so a failure to write it is no reason to stop.
-    async fn note_unopened_model(&mut self) {
-        if let Some((record, model)) = self.used_models.clone().zip(self.unopened.model()) {
-            let note = record.note(&self.approval.study, self.approval.charter);
-            self.may_have_note = true;
-            _ = blocking(move || record.leave(&note, model)).await;
         }
     }
 
@@ -353,17 +307,8 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             }
             Effect::Prepare(job) => self.run_job(self.round.over.clone(), self.jobs.clone().prepare(job)),
             Effect::Mask(job) => {
-                self.note_unopened_model().await;
                 let keeping = self.kept_upload.begin(job.round(), job.word_bytes()).await;
-                let (masking, noted) = (self.jobs.clone().mask(job, keeping), self.round.work_noted.clone());
-                self.run_job(self.round.over.clone(), async move {
-                    let masked = masking.await?;
-                    // No upload is signed before the nodes have the note, so not even a restarted agent has one to offer.
-                    if let Some(noted) = noted {
-                        noted.cancelled().await;
-                    }
-                    Ok(masked)
-                });
+                self.run_job(self.round.over.clone(), self.jobs.clone().mask(job, keeping));
             }
             Effect::Upload(outgoing) => self.upload(outgoing),
             // A proof that outlasts its round stops by itself, and its time still counts towards the next time box.
@@ -446,17 +391,12 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         }
         let (nodes, answered) = (self.nodes.clone(), CancellationToken::new());
         let previous = self.round.last_message.replace(answered.clone());
-        let noted = matches!(message, SiteMessage::NoteWork(_))
-            .then(|| self.round.work_noted.get_or_insert_default().clone());
         let task = self.spawn_until(self.round.over.clone(), async move {
             let _answered = answered.drop_guard();
             if let Some(previous) = previous {
                 previous.cancelled().await;
             }
             let verdict = Route::new(&nodes).insist(|link| link.send(&message)).await?;
-            if let (Some(noted), Ok(())) = (noted, &verdict) {
-                noted.cancel();
-            }
             let round = message.round();
             let refusal = verdict.inspect_err(|reason| warn!(round, "a message was refused: {reason}")).err();
             Ok(refusal.map(|reason| Input::Refused { round, reason }))

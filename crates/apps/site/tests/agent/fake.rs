@@ -245,7 +245,6 @@ impl Link for FakeNode {
             leader: None,
             model: None,
             kept_versions: None,
-            unopened_model: None,
         })
     }
 

@@ -2,9 +2,6 @@
 
 use std::time::Duration;
 
-use tokio::time::sleep;
-use wardround_protocol::SiteMessage;
-
 use crate::fake::PIECE;
 use crate::rig::*;
 
@@ -58,34 +55,4 @@ async fn a_site_that_hears_of_its_round_late_still_stops_when_the_box_ends() {
     rig.state().round_age_ms = Some(200_000);
     rig.upload().await;
     assert_eq!(time_left(&rig).as_secs_f64().round(), 400.0);
-}
-
-/// The site has been cut short a while ago. The nodes would take its upload, but its messages do not get through.
-async fn with_an_undelivered_work_note() -> Rig {
-    let mut rig = boxed();
-    rig.script.send_modify(|script| (script.hangs, script.is_cut_short) = (true, true));
-    let formed = rig.form_cohort().await;
-    rig.open_uploads(&formed);
-    rig.state().takes_no_messages = true;
-    rig.script.send_modify(|script| script.hangs = false);
-    sleep(30 * SECOND).await;
-    rig
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_update_that_was_cut_short_is_offered_only_once_the_nodes_have_its_work_note() {
-    let rig = with_an_undelivered_work_note().await;
-    assert!(rig.state().offered.is_none());
-    rig.state().takes_no_messages = false;
-    rig.until(|state| state.receipt.is_some()).await;
-    assert!(matches!(rig.state().messages.last(), Some(SiteMessage::NoteWork(_))));
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_agent_that_dies_before_its_work_note_is_delivered_has_no_upload_to_offer() {
-    let mut rig = with_an_undelivered_work_note().await;
-    rig.cut_power().await;
-    rig.boot();
-    sleep(30 * SECOND).await;
-    assert!(rig.is_running() && rig.state().offered.is_none());
 }

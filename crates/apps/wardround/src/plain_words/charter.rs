@@ -25,7 +25,6 @@ pub fn describe(charter: &Charter) -> String {
         least_quorum,
         colluders,
         max_weight,
-        least_weight_cap,
         limits: UpdateLimits { max_abs_update, by_name, clip_norm },
         precision,
         max_rounds,
@@ -53,8 +52,7 @@ pub fn describe(charter: &Charter) -> String {
     let trainer_settings = printable(trainer_settings);
     let least_training = humantime::format_duration(Duration::from_millis(*least_training_ms));
     let round_limits = round_limits.map(describe_round_limits).unwrap_or_default();
-    let lowering =
-        if charter.forbids_lopsided_sums() { describe_lowering(*least_weight_cap) } else { String::new() };
+    let lopsided = if charter.forbids_lopsided_sums() { NO_LOPSIDED_SUM } else { "" };
     let blur = describe_blur(blur);
     let clipping = describe_clipping(*clip_norm, *colluders);
     let by_name = by_name.iter().map(|(pattern, limit)| format!("{} by {limit}", pattern.escape_debug()));
@@ -98,7 +96,7 @@ pub fn describe(charter: &Charter) -> String {
                  an operator could work out one hospital's update by comparing versions.\n\
                  - The agent trains on no model that it has trained on in another study, unless one of the two charters accepts that risk. \
                  It cannot recognize a model that is only nearly the same.\n\
-                 - The coordinator sees how many samples each hospital has, up to {max_weight}. None weighs more than that in the average.{lowering}"
+                 - The coordinator sees how many samples each hospital has, up to {max_weight}. None weighs more than that in the average.{lopsided}"
             ),
             format!(
                 "- It may move a weight by at most {max_abs_update} in one round.{exceptions}\n\
@@ -184,21 +182,8 @@ fn describe_blur(patterns: &[String]) -> String {
     )
 }
 
-fn describe_lowering(least_weight_cap: Option<u32>) -> String {
-    const RULE: &str =
-        "lowers that cap to the third heaviest weight of the round, until it can safely rise again";
-    let outcome = match least_weight_cap {
-        None => format!("waits. Only if the root signs for it later, the study {RULE}"),
-        Some(1) => format!("{RULE}. One false weight can therefore make all hospitals weigh nearly the same"),
-        Some(least) => {
-            format!("{RULE}. If that is below {least}, it waits until the root signs for a lower cap")
-        }
-    };
-    format!(
-        "\n- No sum is opened in which one hospital has nine tenths of the weight, not counting the second heaviest. \
-         Rather than leave that hospital out, the study {outcome}."
-    )
-}
+const NO_LOPSIDED_SUM: &str = "\n- No sum is opened in which one hospital has nine tenths of the weight, not counting the \
+    second heaviest. The study then waits, and only the root can change the weights.";
 
 fn describe_risk(risk: Risk) -> &'static str {
     match risk {

@@ -1,4 +1,4 @@
-//! Whether `max_samples` lets one site carry most of a round, and what it means that a study lowers that cap.
+//! Whether `max_samples` lets one site carry most of a round.
 //!
 //! A site may claim any weight up to the cap. One that outweighs the rest of a round can steer the model, and the sum
 //! hides little of its update.
@@ -8,10 +8,6 @@ use std::iter::repeat_n;
 use serde::Serialize;
 use wardround_plan::is_lopsided;
 use wardround_protocol::MAX_INVITED;
-
-pub fn describe_lowered(cap: u32) -> String {
-    format!("The cap on weights was lowered to {cap} samples, so that no site outweighs the rest.")
-}
 
 /// A study file does not say how large its sites are, so the command line does.
 #[derive(Clone, Copy, clap::Args)]
@@ -28,19 +24,18 @@ pub struct HeaviestSite {
     heaviest_share: f64,
     max_samples: u32,
     typical_samples: u32,
-    /// The cap to which that round would lower `max_samples`, unless the charter accepts a dominant site.
-    weight_cap: Option<u32>,
+    /// Whether the sum of that round would stay closed, unless the charter accepts a dominant site.
+    is_lopsided: bool,
 }
 
 impl TypicalSite {
     pub fn beside_the_heaviest(self, max_samples: u32, quorum: u32) -> HeaviestSite {
         let typical = self.typical_samples.min(max_samples);
-        let weight_cap =
-            is_lopsided(repeat_n(typical, quorum.min(MAX_INVITED) as usize - 1).chain([max_samples]))
-                .then_some(typical);
+        let is_lopsided =
+            is_lopsided(repeat_n(typical, quorum.min(MAX_INVITED) as usize - 1).chain([max_samples]));
         let others = f64::from(quorum - 1) * f64::from(typical);
         let heaviest_share = f64::from(max_samples) / (f64::from(max_samples) + others);
-        HeaviestSite { heaviest_share, max_samples, typical_samples: self.typical_samples, weight_cap }
+        HeaviestSite { heaviest_share, max_samples, typical_samples: self.typical_samples, is_lopsided }
     }
 }
 
@@ -52,9 +47,7 @@ impl HeaviestSite {
 
     /// The same, and what a study does about it by default.
     pub fn describe_with_cap(&self) -> String {
-        let cap =
-            self.weight_cap.map(|cap| format!("; such a round would lower the cap on weights to {cap}"));
-        self.describe() + &cap.unwrap_or_default()
+        self.describe() + if self.is_lopsided { "; such a round would need a lower max_samples" } else { "" }
     }
 
     pub fn warn_if_it_carries_most(&self) {

@@ -15,7 +15,6 @@ mod office;
 mod operations;
 mod proxies;
 mod renewals;
-mod retries;
 mod roles;
 mod sites;
 mod steering;

@@ -12,7 +12,7 @@ async fn each_role_can_do_only_its_own_part() {
     cluster.start_study().await;
     cluster
         .office
-        .run("study sign-waiver charter.json --at-version 0 --site site --root root --out waiver.json")
+        .run("study sign-waiver charter.json --at-version 0 --after-backup 1 --root root --out waiver.json")
         .await;
     let everyone = ["site", "reader", "auditor", "operator", "node-1"];
     let rules: [(&str, &[&str]); 7] = [

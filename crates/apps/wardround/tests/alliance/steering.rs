@@ -31,7 +31,6 @@ async fn a_study_is_amended_restored_stopped_and_followed_by_another() {
     an_operator_cannot_restore_without_the_root(&cluster).await;
     cluster.restore(1).await;
     run_until(&cluster, 6).await;
-    cluster.waive_as_asked().await;
     reach(&cluster, 6).await;
     for (version, steps) in [(3, 3.0), (4, 1.0), (6, 3.0)] {
         assert!(

@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 use wardround_client::{Error, Node};
 use wardround_fixtures::Steady;
 use wardround_net::Pace;
-use wardround_protocol::{Event, Offer, Refusal, UploadQuery};
+use wardround_protocol::{AbortReason, Event, Line, Offer, Refusal, UploadQuery};
 
 use crate::by_hand::{Dealt, Endless, PARAMETERS, send};
 use crate::ward::{STALL, Ward};
@@ -153,14 +153,20 @@ async fn a_false_trailer_at_a_second_node_takes_no_accepted_upload_back() {
 
 /// Its proof is true. With its weight the sum is balanced, but would not be if an honest site were the one that kept still.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_heavy_site_that_proves_an_update_of_zeros_costs_one_round() {
+async fn a_heavy_site_that_proves_an_update_of_zeros_has_no_sum_opened() {
     let ward = Ward::open_here(3, PARAMETERS, "expected_training_s = 600", |_| None).await;
     let _idle = ward.start_agent(&ward.hostile_sites()[0], Steady { samples: 300, step: 0.0 });
     let _honest_too = ward.start_agent(&ward.hostile_sites()[1], Steady { samples: 10, step: 0.25 });
-    ward.run_study().await;
-    let events = Vec::from_iter(ward.audit().await.into_iter().map(|line| line.event));
-    assert!(events.iter().filter(|event| matches!(event, Event::Aborted { .. })).count() <= 1);
-    assert!(events.iter().any(|event| matches!(event, Event::CapLowered { weight_cap: 10, .. })));
+    let _agents = ward.start_agents(|| Steady { samples: 10, step: 0.25 });
+    let is_kept_closed =
+        |it: &Line| matches!(it.event, Event::Aborted { reason: AbortReason::OneSiteOutweighs, .. });
+    within(async {
+        while !ward.audit().await.iter().any(is_kept_closed) {
+            sleep(Duration::from_millis(200)).await;
+        }
+    })
+    .await;
+    assert!(ward.audit().await.iter().all(|line| !matches!(line.event, Event::Opened { .. })));
     assert_verifies(&ward).await;
 }
 

@@ -9,7 +9,7 @@ mod verdict;
 pub use decode::{Array, Decoded};
 pub(crate) use forecast::HEADROOM;
 pub use verdict::Accepted;
-use wardround_plan::{ClipNorm, ClippedSites, Forecast, RepeatCause, Weights, is_lopsided};
+use wardround_plan::{ClipNorm, Forecast, RepeatCause, Weights, is_lopsided};
 use wardround_proofs::Layout;
 
 use crate::absence;
@@ -134,22 +134,6 @@ impl Opening<'_> {
     /// How many sites were clipped as outliers.
     pub fn outliers(&self) -> u32 {
         self.histogram.above(self.encoding.outlier_class)
-    }
-
-    /// Whose updates were clipped. A site in the class that holds the norm may or may not have been.
-    pub fn clipped_sites(&self) -> ClippedSites {
-        let Some(norm) = self.encoding.clip() else {
-            return if self.outliers() > 0 { ClippedSites::Mixed } else { ClippedSites::Nobody };
-        };
-        let largest = self.histogram.largest_without(0);
-        let smallest = self.histogram.largest_without(self.histogram.above(0).saturating_sub(1));
-        if self.encoding.classes.edge(largest) <= norm {
-            ClippedSites::Nobody
-        } else if self.encoding.classes.edge(smallest.saturating_sub(1)) >= norm {
-            ClippedSites::All
-        } else {
-            ClippedSites::Mixed
-        }
     }
 
     /// The counted share of the cohort's weight. A sum of sites with no weight is all zeros, and any share will do for it.

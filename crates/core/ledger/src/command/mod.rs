@@ -13,7 +13,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, Signed, Time};
 use wardround_model::Metrics;
-use wardround_plan::{ClippedSites, Forecast, RepeatCause};
+use wardround_plan::{Forecast, RepeatCause};
 use wardround_proofs::{Layout, Limits, OpenedMasks};
 use wardround_protocol::{
     AbortReason, Authorship, Charter, Conviction, Edges, Operation, Refusal, RoundId, Settings, SiteMessage,
@@ -207,7 +207,7 @@ pub enum Decision {
     SetDeadline(Deadline),
     /// No node has this batch any more.
     Void(Digest),
-    /// Does without these sites, so that the rest are a set that the retry rule allows.
+    /// Does without these sites.
     LeaveOut(Vec<Name>),
     /// Takes no more batches. The round is sealed as soon as those that it has are stored on enough disks.
     Close,
@@ -240,14 +240,12 @@ pub enum Decision {
         tensor: u32,
         held_back_by: u32,
     },
-    /// The size reports let the round go on, so the holders are asked for the shares that open the sum of the updates. Each
-    /// replica aborts the round instead, if that sum and the earlier ones on its model could show a site's update.
+    /// The size reports let the round go on, so the holders are asked for the shares that open the sum of the updates.
     OpenSum {
         /// For any later attempt at this version.
         forecast: Forecast,
         /// How many of the counted sites that have a weight did not move.
         idle_sites: u32,
-        clipped: ClippedSites,
     },
 }
 

@@ -204,7 +204,6 @@ impl CohortShares {
             SiteMessage::Keys(_)
             | SiteMessage::Deal(_)
             | SiteMessage::Withdraw(_)
-            | SiteMessage::NoteWork(_)
             | SiteMessage::Reply(_) => None,
         };
         check.unwrap_or_default()

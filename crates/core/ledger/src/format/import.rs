@@ -10,7 +10,7 @@ use wardround_merkle::Frontier;
 use wardround_model::Metrics;
 use wardround_plan::Clipping;
 use wardround_protocol::{Charter, ClusterConfig, EncodingStatus, Participation, Return, Settings, Version};
-use wardround_secagg::retry::SiteSet;
+use wardround_secagg::SiteSet;
 
 /// The whole ledger.
 pub struct Alliance {
@@ -75,11 +75,13 @@ pub struct Study {
     pub spoiled_versions: BTreeMap<u64, Spoiled>,
 }
 
-/// The retry rule's record. It includes the sum of a round under way, if the holders had been asked to open it.
+/// The record of opened sums. It includes the sum of a round under way, if the holders had been asked to open it.
 pub struct OpenedSums {
     /// For each of the study's versions, its index in `eras`.
     pub lineage: Vec<u32>,
     pub eras: Vec<Era>,
+    /// The clipping that the study learned for its last era.
+    pub last_learned: Clipping,
     /// Set while the study waits for the root's waiver after a restore from a backup.
     pub restored_at: Option<Time>,
 }
@@ -87,14 +89,13 @@ pub struct OpenedSums {
 /// The sums that were opened on the models which lie equally many saved rounds from the first.
 pub struct Era {
     pub opened: Vec<SiteSet>,
-    /// How many of those may not be repeated.
-    pub outdated: u32,
-    /// The sites' weights in the others, by their places in the roster.
-    pub weights: BTreeMap<u32, u32>,
     /// How the last of the sums was clipped.
     pub clipping: Option<Clipping>,
-    /// The sites that the root's waivers name.
-    pub exempt: SiteSet,
+    /// Whether some of them had updates.
+    pub was_trained_on: bool,
+    pub was_scored: bool,
+    /// Whether its saved step was zero, like all its sums.
+    pub is_still: bool,
 }
 
 /// One site's part in a study.

@@ -41,10 +41,6 @@ pub enum Rejection {
     )]
     ForeignRestoration,
     #[error(
-        "this alliance's root did not sign the permit for this study; sign one with `wardround study sign-cap`"
-    )]
-    ForeignCapPermit,
-    #[error(
         "this alliance's root did not sign that for this study; make it with `wardround study sign-keep` or `sign-delete`"
     )]
     ForeignRetention,

@@ -64,7 +64,6 @@ pub fn may_pass_through_aggregator(message: &SiteMessage, shares: &ShareCheck, k
         | SiteMessage::LockedRelease(_) => is_signed_by(message, key),
         SiteMessage::Deal(_) => matches!(shares, ShareCheck::Stored { .. }) && is_signed_by(message, key),
         SiteMessage::Complain(complaint) => complaint.verify(&key).is_ok(),
-        SiteMessage::NoteWork(note) => note.verify(&key).is_ok(),
         // A withdrawal passes only with a signature beside it.
         SiteMessage::Withdraw(_) | SiteMessage::Reply(_) => false,
     }

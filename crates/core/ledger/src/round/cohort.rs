@@ -4,12 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Digest, Name, Signed};
+use wardround_identity::{Digest, Name};
 use wardround_merkle::Tree;
 use wardround_plan::Plan;
 use wardround_protocol::{
-    CapPermit, Cohort, Context, Dealing, Event, Exhibit, Graph, Holding, Invitation, Member, Placed,
-    Placement,
+    Cohort, Context, Event, Exhibit, Graph, Holding, Invitation, Member, Placed, Placement,
 };
 use wardround_secagg::{Delivery, HolderIndex, ListIndex, Ring, RingIndex};
 
@@ -17,7 +16,7 @@ use super::{Phase, Round, draws};
 use crate::alliance::audit::Audit;
 use crate::command::share_files::{LoggedShareFiles, SharePlace, StoredShareFiles};
 use crate::round::setup::{Holders, Setup};
-use crate::{Authority, BootId, CohortShares, Outcome, Roster, ShareFile};
+use crate::{Authority, BootId, CohortShares, Outcome, ShareFile};
 
 /// All that is fixed before anyone uploads.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,8 +38,6 @@ pub(crate) struct Dealt {
 pub(crate) struct CohortTerms {
     pub graph: Graph,
     pub plan: Plan,
-    pub weight_cap: Option<u32>,
-    pub cap_permit: Option<Signed<CapPermit>>,
 }
 
 impl Round {
@@ -65,31 +62,20 @@ impl Round {
         })
     }
 
-    /// The weights of those of these sites that are in the cohort, by their enrolment numbers.
-    pub(crate) fn weights<'a>(
-        &self,
-        sites: impl IntoIterator<Item = &'a Name>,
-        roster: &Roster,
-    ) -> BTreeMap<u32, u32> {
-        let weigh = |site| Some((roster.get(site)?.number, self.weight_of(site)?));
-        sites.into_iter().filter_map(weigh).collect()
+    /// Whether one site would outweigh the rest of the cohort that would be formed now.
+    pub(crate) fn has_lopsided_dealers(&self) -> bool {
+        self.needs_lower_cap(self.staying_dealers().map(|member| member.dealing.body.weight))
     }
 
-    /// The declared weights of the cohort that would be formed now.
-    pub(crate) fn dealers_weights(&self) -> BTreeMap<Name, u32> {
-        self.staying_dealers().map(|member| (member.site().clone(), member.dealing.body.weight)).collect()
+    pub(crate) fn needs_lower_cap(&self, weights: impl Iterator<Item = u32>) -> bool {
+        self.invitation.charter.body.needed_cap(weights).is_some()
     }
 
-    /// What these sites have dealt. The list is empty once the set-up has ended.
-    pub(crate) fn dealings_of(&self, sites: &[&Name]) -> Vec<Signed<Dealing>> {
-        let members = self.staying_dealers().filter(|member| sites.contains(&member.site()));
-        members.map(|member| member.dealing.clone()).collect()
-    }
-
-    /// The declared weights of the sites whose uploads stand.
-    pub(crate) fn accepted_weights(&self) -> BTreeMap<Name, u32> {
-        let Some(intake) = self.intake() else { return BTreeMap::new() };
-        intake.accepted.keys().map(|site| (site.clone(), intake.dealt.weight_of(site))).collect()
+    /// The weights of the sites whose uploads stand.
+    pub(crate) fn accepted_weights(&self) -> impl Iterator<Item = u32> {
+        self.intake()
+            .into_iter()
+            .flat_map(|intake| intake.accepted.keys().map(|site| intake.dealt.weight_of(site)))
     }
 
     /// The dealers that have not withdrawn. There are none once the set-up has ended.
@@ -179,7 +165,7 @@ impl Dealt {
         holders: Holders,
         setup: &Setup,
         invitation: &Invitation,
-        CohortTerms { graph, plan, weight_cap, cap_permit }: CohortTerms,
+        CohortTerms { graph, plan }: CohortTerms,
         authority: &Authority,
     ) -> Self {
         let (size, quorum, charter) =
@@ -196,9 +182,7 @@ impl Dealt {
                 Graph::Complete => Ring::complete(size),
             },
             quorum,
-            weights: cohort.weights(weight_cap),
-            weight_cap,
-            cap_permit: cap_permit.map(Box::new),
+            weights: cohort.weights(),
             plan,
             rotation: None,
             is_scoring: invitation.is_scoring,

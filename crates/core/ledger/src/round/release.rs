@@ -1,7 +1,7 @@
 //! Holders release their shares in two passes, each until every secret that it opens has a threshold of good ones.
 //!
 //! The first pass opens the sum of the size reports. The leader reviews it, and only its decision to go on starts the second,
-//! which opens the sum of the updates. So a round that is repeated for its size reports leaves nothing for the retry rule.
+//! which opens the sum of the updates. So a round that is repeated for its size reports opens no sum of updates.
 
 use std::sync::Arc;
 

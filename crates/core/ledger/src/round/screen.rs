@@ -18,7 +18,6 @@ impl Round {
             (SiteMessage::Withdraw(withdrawal), _) => {
                 return Ok(self.may_withdraw(sender) || self.reports_lost_secrets(sender, withdrawal.cause));
             }
-            (SiteMessage::NoteWork(_), _) => return Ok(!self.work_notes.contains_key(sender)),
             (SiteMessage::Keys(keys), Phase::Setup(setup)) => return Ok(setup.wants_keys(sender, keys)),
             (SiteMessage::Deal(deal), Phase::Setup(setup)) => return setup.wants_deal(sender, deal),
             (SiteMessage::Confirm(confirm), Phase::Confirm(confirming)) => {

@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name};
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{AbortReason, Confirmation, Event, Seal};
-use wardround_secagg::retry::Rule;
 use wardround_secagg::{Side, SideKey};
 
 use self::shares::Shares;
@@ -33,15 +32,15 @@ pub(crate) struct Sealed {
 
 impl Round {
     /// Whether the uploads accepted so far may be sealed, or else the reason to give if no more come.
-    pub(crate) fn may_seal(&self, rule: &Rule<&Name>) -> Result<(), AbortReason> {
+    pub(crate) fn may_seal(&self) -> Result<(), AbortReason> {
         let short_by = if is_planted(Bug::SealedBelowQuorum) { 2 } else { 0 };
         let enough = self.intake().filter(|intake| intake.accepted.len() + short_by >= self.quorum());
         let Intake { accepted, .. } = enough.ok_or(AbortReason::TooFewUploads)?;
         if !self.window_rule_holds(|site| accepted.contains_key(site)) {
             return Err(AbortReason::WindowRule);
         }
-        if !rule.allows(accepted.keys()) {
-            return Err(AbortReason::RetryRule);
+        if self.needs_lower_cap(self.accepted_weights()) {
+            return Err(AbortReason::OneSiteOutweighs);
         }
         Ok(())
     }
@@ -54,8 +53,8 @@ impl Round {
         })
     }
 
-    pub(crate) fn close(&mut self, rule: &Rule<&Name>) -> Outcome {
-        let may_seal = self.may_seal(rule).is_ok();
+    pub(crate) fn close(&mut self) -> Outcome {
+        let may_seal = self.may_seal().is_ok();
         let Some(intake) = self.intake_mut().filter(|intake| may_seal && !intake.closed) else {
             return Outcome::NoOp;
         };
@@ -81,8 +80,8 @@ impl Round {
 
     /// Seals a round that [is ready](Self::is_ready_to_seal). If a change of the roster has made its set unfit
     /// meanwhile, it takes uploads again.
-    pub(crate) fn seal(&mut self, rule: &Rule<&Name>, authority: &Authority, audit: &mut Audit) {
-        let may_seal = self.may_seal(rule).is_ok();
+    pub(crate) fn seal(&mut self, authority: &Authority, audit: &mut Audit) {
+        let may_seal = self.may_seal().is_ok();
         self.advance(|phase| match phase {
             Phase::Upload(intake) if !may_seal => Phase::Upload(intake.reopened()),
             Phase::Upload(intake) => {

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use wardround_identity::{Digest, Name, Time};
 use wardround_protocol::{SiteTimes, Timing, Work};
-use wardround_secagg::retry::Rule;
 
 use super::alarm::Alarm;
 use super::pace::{Handover, Pace};
@@ -59,8 +58,6 @@ pub enum ShareFiles {
 pub(super) struct SchedulerContext<'a> {
     pub roster: &'a Roster,
     pub study: &'a Study,
-    /// The retry rule, for the newest version.
-    pub rule: Rule<&'a Name>,
     pub waits: Waits,
     pub liveness: &'a Liveness<'a>,
     pub pace: &'a mut Pace,
@@ -98,9 +95,11 @@ impl<'a> SchedulerContext<'a> {
         self.alarm.has_reached(self.pace.quiet(), span)
     }
 
-    /// The best set of these sites that has a quorum and that the retry rule allows. Earlier sites are preferred.
+    /// The most of these sites that a round may invite, if they are a quorum. Earlier sites are preferred.
     pub fn allowed_set(&self, sites: impl IntoIterator<Item = &'a Name>) -> Option<BTreeSet<&'a Name>> {
-        self.study.allowed_sets(&self.rule, sites.into_iter().collect()).next()
+        let settings = self.study.settings();
+        let set = BTreeSet::from_iter(sites.into_iter().take(settings.invite as usize));
+        (set.len() >= settings.quorum as usize).then_some(set)
     }
 
     /// Whether nothing has arrived for so long that the sites which the round needs are taken to be gone.

@@ -99,7 +99,7 @@ impl SchedulerContext<'_> {
             return None;
         }
         let weight = |site: u32| self.liveness.weights.get(site as usize).copied().flatten().unwrap_or(1);
-        let cap = study.weight_cap().unwrap_or(study.charter.body.max_weight);
+        let cap = study.charter.body.max_weight;
         let total: u64 = online.iter().map(|(_, site)| u64::from(weight(site.number).min(cap))).sum();
         let links = online.iter().map(|(name, site)| SiteLink {
             records: self.awaited_records(name, weight(site.number).min(cap), total / online.len() as u64),

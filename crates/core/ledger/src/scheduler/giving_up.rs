@@ -36,8 +36,7 @@ impl SchedulerContext<'_> {
     /// whether it is.
     pub(super) fn wait_out_an_outage(&mut self, round: &Round, since_last_look: Duration) -> bool {
         let (arrived, needed) = round.count();
-        let is_waiting = arrived < needed && self.is_in_an_outage(round)
-            || !self.study.absent_kept_sites(self.roster, self.liveness.online).is_empty();
+        let is_waiting = arrived < needed && self.is_in_an_outage(round);
         if is_waiting {
             self.pace.stand_still(since_last_look, self.waits.outage);
         }

@@ -60,13 +60,12 @@ impl SchedulerContext<'_> {
             && self.alarm.has_reached(self.pace.round_age(), self.waits.site_failover)
             && self.alarm.has_reached(self.pace.watched_for(), limit.saturating_add(self.pace.outages()))
             && self.has_been_quiet_for(self.pace.busy_for())
-            // An abort for lopsided weights counts no overrun for the late site that would have balanced them.
-            && !self.study.rounds().attempts().was_lopsided
             && if has_quorum {
- is_first_chance || self.could_go_on_without(late)
-} else {
- self.could_replace(late, |site| intake.accepted.contains_key(site))
-}
+                is_first_chance
+                    || self.could_go_on_without(late) && !round.needs_lower_cap(round.accepted_weights())
+            } else {
+                self.could_replace(late, |site| intake.accepted.contains_key(site))
+            }
     }
 
     /// The site as the closing rule is to see it.

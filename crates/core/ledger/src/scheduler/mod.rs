@@ -23,7 +23,6 @@ mod late_sites;
 mod lost_batches;
 mod node_failures;
 mod pace;
-mod retry;
 mod setup;
 mod start;
 mod uploads;
@@ -125,7 +124,6 @@ impl Scheduler {
         self.pace.stalls += stalled;
         let liveness =
             &Liveness { round_age: liveness.round_age.saturating_sub(self.pace.stalls), ..liveness.clone() };
-        let rule = retry::rule_to_keep(study, roster, liveness);
         // Holders need their shares before the seal. The phases after it end by their own deadlines.
         if liveness.share_files == ShareFiles::AllHere || study.cursor().stage != Stage::Upload {
             self.had_shares = self.clock;
@@ -136,7 +134,6 @@ impl Scheduler {
         let mut context = SchedulerContext {
             roster,
             study,
-            rule,
             waits,
             liveness,
             pace: &mut self.pace,
@@ -211,7 +208,7 @@ impl SchedulerContext<'_> {
             Phase::Unmask(_) if round.stage() == Stage::Reports => {
                 give_up(AbortReason::TooFewShares, self.waits.abort_timeout)
             }
-            // The sum counts as revealed by now, which constrains every retry, so finishing is worth a longer wait.
+            // The sum counts as revealed by now, which fixes the clipping of every retry, so finishing is worth a longer wait.
             Phase::Unmask(_) => give_up(AbortReason::TooFewShares, self.waits.opened_sum),
         }
     }

@@ -55,8 +55,11 @@ impl SchedulerContext<'_> {
                 && !self.is_round_as_old_as(self.waits.first_noise);
             return self.give_up(round, &answers, AbortReason::TooFewDeals).filter(|_| !awaits_noise);
         }
-        if !self.has_allowed_dealers(round) {
-            return self.give_up_on_dealers(round);
+        // A missing site may balance the heaviest, so it is awaited as one that the quorum needs.
+        if round.has_lopsided_dealers() {
+            let missing = answers.under_way + answers.unheard + answers.offline;
+            return (missing == 0 || self.has_timed_out())
+                .then_some(Decision::Abort(AbortReason::OneSiteOutweighs));
         }
         let is_free = !self.is_round_as_old_as(self.waits.open_cohort) && 10 * answers.trained < answers.done;
         let waits = answers.offline + answers.unheard > 0 && is_free

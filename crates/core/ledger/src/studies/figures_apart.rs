@@ -1,6 +1,6 @@
 //! Keeps two evaluations of one model from showing one site's figures.
 //!
-//! The retry rule keeps the rounds of one step apart. But a model is also evaluated by the next study that starts from it, by
+//! A model is evaluated by the next study that starts from it, by
 //! a study that validates it, and by every round of a study that trains nothing. If two such rounds differ in one or two
 //! sites, the difference of their figures is those sites' own. No round need wait for that, so the later figure is hidden.
 //! So it is if only a few records have changed in between, or if several earlier figures together would give such a difference.
@@ -11,7 +11,7 @@ use std::rc::Rc;
 use wardround_identity::{Digest, Name};
 use wardround_model::Metrics;
 use wardround_protocol::{Charter, Risk};
-use wardround_secagg::retry::SiteSet;
+use wardround_secagg::SiteSet;
 
 use crate::disclosure::combined_figures::{exposes_more, unexplained_records};
 use crate::disclosure::shown_figures::{Extent, Occasion, ShownFigures, keys};
@@ -83,10 +83,9 @@ impl<'a> Comparison<'a> {
         let charter = &study.charter.body;
         let counted =
             BTreeSet::from_iter(study.round().and_then(Round::unmaskable_sites).into_iter().flatten());
-        let declared = study.round().map(Round::accepted_weights).unwrap_or_default();
         let weights = BTreeMap::from_iter(
             (counted.difference(&charter.shown_sites))
-                .filter_map(|name| Some((roster.get(name)?.number, *declared.get(name)?))),
+                .filter_map(|name| Some((roster.get(name)?.number, study.round()?.weight_of(name)?))),
         );
         Self {
             charter,

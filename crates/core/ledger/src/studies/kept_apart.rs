@@ -1,6 +1,6 @@
 //! Keeps two studies from training on one model.
 //!
-//! The retry rule compares only the sums of one study. If two studies each open a sum of updates to the same model, the
+//! If two studies each open a sum of updates to the same model, the
 //! difference of the two is the update of a site that is in only one of them.
 //!
 //! The ledger knows models by the hashes of their files. The node that takes an operator's request also compares their
@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 
 use wardround_identity::{Digest, Name};
 use wardround_protocol::{Charter, Operation, Risk};
-use wardround_secagg::retry::SiteSet;
+use wardround_secagg::SiteSet;
 
 use crate::disclosure::combined_figures::exposed;
 use crate::{Command, Rejection, Roster, Studies, Study};
@@ -84,7 +84,7 @@ impl Studies {
             return Ok(());
         }
         let digest = new.digest();
-        let (mut totals, mut waived, mut overlapping) = (Totals::new(), BTreeSet::new(), None);
+        let (mut totals, mut overlapping) = (Totals::new(), None);
         for other in self.iter().filter(|it| it.digest != digest && share_a_sum(new, &it.charter.body)) {
             let terms = &other.charter.body;
             let is_ours = |model| self.is_first_model(model, new, digest);
@@ -95,93 +95,17 @@ impl Studies {
                 }
             }
             let mut sets = totals_at(other, is_ours, roster);
-            let free = if sets.is_empty() { BTreeSet::new() } else { free_sites(other, roster) };
-            if sets.iter().flatten().chain(&free).any(|site| new.members.has_site(site)) {
+            if sets.iter().flatten().any(|site| new.members.has_site(site)) {
                 overlapping = Some(other.name());
             }
             totals.append(&mut sets);
-            waived.extend(free);
         }
         let exposes_a_site = |own: &BTreeSet<Name>| {
             let with_own = Totals::from_iter(totals.iter().cloned().chain([own.iter().collect()]));
-            let shown_already = exposed_sites(&totals, &BTreeSet::new());
-            let shows_more =
-                |known: &BTreeSet<&Name>| !exposed_sites(&with_own, known).is_subset(&shown_already);
-            with_own != totals && (shows_more(&BTreeSet::new()) || shows_more(&waived))
+            with_own != totals && !exposed_sites(&with_own).is_subset(&exposed_sites(&totals))
         };
         let is_unsafe = |_: &&Name| new.fixed_sites().is_none_or(exposes_a_site);
         overlapping.filter(is_unsafe).map_or(Ok(()), |other| Err(Rejection::SameSums(other.clone())))
-    }
-
-    /// A waiver lets its sites come or go, which shows their part of the totals. They then hide nobody in the difference
-    /// from another study's totals, so the waiver must also name the sites that this uncovers.
-    pub(crate) fn check_waiver_keeps_sums_apart(
-        &self,
-        study: &Study,
-        named: &[Name],
-        roster: &Roster,
-    ) -> Result<(), Rejection> {
-        let charter = &study.charter.body;
-        if named.is_empty() || !charter.keeps_its_sites() || charter.fixed_sites().is_some() {
-            return Ok(());
-        }
-        let own = totals_at(study, |_| true, roster);
-        let (mut totals, mut known, mut others) = (own.clone(), free_sites(study, roster), Vec::new());
-        known.extend(named);
-        let ours = BTreeSet::from_iter(own.iter().flatten().chain(&known).copied());
-        let mut may_differ = false;
-        for (other, mut sets) in self.totals_beside(study, roster) {
-            let free = free_sites(other, roster);
-            may_differ |= sets.difference(&own).chain([&free]).any(|set| !set.is_disjoint(&ours));
-            known.extend(free);
-            others.push(other.name().as_str());
-            totals.append(&mut sets);
-        }
-        // What the study's own totals show by themselves is left to its retry rule.
-        if !may_differ {
-            return Ok(());
-        }
-        let (shown_already, mut uncovered) = (exposed_sites(&totals, &BTreeSet::new()), BTreeSet::new());
-        loop {
-            let more = &exposed_sites(&totals, &known) - &shown_already;
-            if more.is_empty() {
-                break;
-            }
-            uncovered.extend(more.iter().map(|&site| site.as_str()));
-            known.extend(more);
-        }
-        if uncovered.is_empty() {
-            return Ok(());
-        }
-        Err(Rejection::BeyondLimits(format!(
-            "this waiver could also show the named sums of {}, whom it does not name, beside the totals of {}. Wait for \
-             the missing sites, or have the root sign the waiver again, and add `--site {}`",
-            Vec::from_iter(uncovered.iter().copied()).join(", "),
-            others.join(", "),
-            Vec::from_iter(uncovered).join(" --site "),
-        )))
-    }
-
-    /// The studies that this one continues or repeats, or that do so with this one, each with the sites of its totals.
-    fn totals_beside<'a>(&'a self, study: &Study, roster: &'a Roster) -> Vec<(&'a Study, Totals<'a>)> {
-        let (mut found, mut is_later) = (Vec::new(), false);
-        for other in self.iter().filter(|it| share_a_sum(&study.charter.body, &it.charter.body)) {
-            if other.digest == study.digest {
-                is_later = true;
-                continue;
-            }
-            let later = if is_later { other } else { study };
-            let is_shared = |model| self.is_first_model(model, &later.charter.body, later.digest);
-            if !must_keep_sums_apart(&later.charter.body) {
-                continue;
-            } else if !is_later {
-                found.push((other, totals_at(other, is_shared, roster)));
-            } else if study.versions().iter().any(|it| is_shared(it.hash)) {
-                found.push((other, totals_at(other, |_| true, roster)));
-            }
-        }
-        found.retain(|(_, sets)| !sets.is_empty());
-        found
     }
 
     /// Whether this model has the values of the first one of the charter with this digest.
@@ -221,17 +145,13 @@ fn totals_at<'a>(study: &'a Study, is_the_model: impl Fn(Digest) -> bool, roster
     totals
 }
 
-fn free_sites<'a>(study: &Study, roster: &'a Roster) -> BTreeSet<&'a Name> {
-    study.sites_free_to_change().flat_map(|it| names(it, roster)).collect()
-}
-
 fn names<'a>(sites: &SiteSet, roster: &'a Roster) -> BTreeSet<&'a Name> {
     roster.sites().filter(|(_, it)| sites.contains(it.number)).map(|(name, _)| name).collect()
 }
 
-/// The sites whose part follows from these totals, alone or with one other's, for a reader who has those of the `known` ones.
-fn exposed_sites<'a>(totals: &Totals<'a>, known: &BTreeSet<&Name>) -> BTreeSet<&'a Name> {
-    let all = BTreeSet::from_iter(totals.iter().flatten().copied().filter(|site| !known.contains(site)));
+/// The sites whose part follows from these totals, alone or with one other's.
+fn exposed_sites<'a>(totals: &Totals<'a>) -> BTreeSet<&'a Name> {
+    let all = BTreeSet::from_iter(totals.iter().flatten().copied());
     let all = Vec::from_iter(all);
     let numbered = |sites: &BTreeSet<&Name>| {
         BTreeSet::from_iter(

@@ -19,6 +19,8 @@ pub(crate) struct Course {
     amendment: Option<Settings>,
     pause_at_version: Option<u64>,
     target_reached_by: Option<u64>,
+    /// The study is to end with the round under way.
+    is_stopping: bool,
     is_finished: bool,
     /// Every version that has reached a target. The operator has had to resume the study after each.
     at_target: BTreeSet<u64>,
@@ -33,6 +35,7 @@ impl Course {
             amendment: None,
             pause_at_version: None,
             target_reached_by: None,
+            is_stopping: false,
             is_finished: false,
             at_target: Default::default(),
             undone: Default::default(),
@@ -143,7 +146,16 @@ impl Course {
         }
     }
 
+    pub fn is_stopping(&self) -> bool {
+        self.is_stopping
+    }
+
+    pub fn begin_to_stop(&mut self) {
+        self.is_stopping = true;
+    }
+
     pub fn finish(&mut self, newest: Version, audit: &mut Audit) {
+        self.is_stopping = false;
         if !std::mem::replace(&mut self.is_finished, true) {
             audit.record(Event::StudyFinished { version: newest.number });
         }

@@ -1,198 +1,43 @@
-//! What the record of opened sums means for a round: its cap on weights, its clipping, and whether its sum is opened.
+//! How a round's cohort is told to clip, and the step at which its sum counts as opened.
 
-use std::collections::BTreeMap;
-
-use wardround_identity::Name;
-use wardround_plan::{ClippedSites, Clipping, Forecast};
-use wardround_protocol::{AbortReason, Event, Training, heaviest_three};
-use wardround_secagg::retry::{Rule, SiteSet};
+use wardround_plan::{Clipping, Forecast};
+use wardround_protocol::{AbortReason, Event};
 
 use super::Study;
+use crate::Outcome;
 use crate::alliance::shared::Shared;
-use crate::disclosure::opened_sums::{Admitted, Forbidden, Outlook, ReviewedSum, numbers};
+use crate::disclosure::opened_sums::numbers;
 use crate::round::CohortTerms;
-use crate::{Outcome, Roster, Round};
 
 impl Study {
-    /// The retry rule for the newest version, if the sites do as they did in the last attempt.
-    pub(crate) fn retry_rule<'a>(&self, roster: &'a Roster) -> Rule<&'a Name> {
-        let (idle, training) = (self.opened_sums.refused_idle(), self.expected_training());
-        self.rule_with(
-            Outlook { idle, training, other_work: self.opened_sums.refused_work(), ..Outlook::default() },
-            roster,
-        )
-    }
-
-    /// Whether the cap has fallen in vain so often for the site with this number that this version should do without it.
-    pub(crate) fn sits_out(&self, site: u32) -> bool {
-        self.opened_sums.sits_out(site)
-    }
-
-    pub(super) fn expected_training(&self) -> Training {
-        self.opened_sums.refused_clipping().map_or(self.training(), |it| self.training().clipping(it))
-    }
-
-    pub(super) fn training(&self) -> Training {
-        Training::new(&self.settings().trainer_settings)
-    }
-
-    /// The retry rule at its most hopeful, if that is another: the idle sites move again, and the sites deal the weights that
-    /// they have `announced`. Only a round can show whether they do.
-    pub(crate) fn hopeful_rule<'a>(
-        &self,
-        announced: &[Option<u32>],
-        roster: &'a Roster,
-    ) -> Option<Rule<&'a Name>> {
-        let weights = if self.round().and_then(Round::intake).is_some() { &[] } else { announced };
-        let is_another =
-            self.opened_sums.refused_idle().is_some() || self.opened_sums.has_other_weights_than(weights);
-        let outlook = Outlook { weights, training: self.training(), ..Outlook::default() };
-        is_another.then(|| self.rule_with(outlook, roster))
-    }
-
-    /// The rule that a set must keep to be sealed. Nobody knows by then how many of its sites are idle.
-    pub(super) fn rule_for_seals<'a>(&self, roster: &'a Roster) -> Rule<&'a Name> {
-        self.rule_with(Outlook { training: self.training(), ..Outlook::default() }, roster)
-            .with_partial_knowledge()
-    }
-
     pub(super) fn form_cohort(&mut self, shared: &mut Shared) -> Outcome {
-        let weights = self.round().map(Round::dealers_weights).unwrap_or_default();
-        if weights.len() >= self.settings().quorum as usize {
-            self.raise_cap_for(&weights, shared);
-            if self.opened_sums.lowers_cap_for_cohorts() {
-                let cap = self.charter.body.needed_cap(self.weight_cap(), weights.values().copied());
-                self.lower_cap_for(cap, numbers(weights.keys(), shared.roster).collect(), weights, shared);
-            }
-        }
-        let (charter, mut plan) = (&self.charter.body, self.forecast().plan.clone());
+        let mut plan = self.forecast().plan.clone();
         if !self.is_scoring() {
-            plan.clipping = self.opened_sums.next_clipping(plan.clipping, charter, shared.roster);
+            plan.clipping = self.opened_sums.next_clipping(plan.clipping);
         }
-        let terms = CohortTerms {
-            graph: self.settings().graph,
-            plan,
-            weight_cap: self.weight_cap(),
-            cap_permit: self.opened_sums.needed_permit(charter),
-        };
+        let terms = CohortTerms { graph: self.settings().graph, plan };
         let Some(round) = self.rounds.open_mut() else { return Outcome::NoOp };
-        let outcome = round.form_cohort(terms, shared.authority, shared.audit);
-        if outcome == Outcome::Done {
-            self.opened_sums.note_cohort(round.weights(&round.invited, shared.roster));
+        if round.has_lopsided_dealers() {
+            return self.abort(self.rounds.last(), AbortReason::OneSiteOutweighs, shared);
         }
-        outcome
+        round.form_cohort(terms, shared.authority, shared.audit)
     }
 
-    /// Learns from a round whose sum had to stay closed, because too little of these declared weights had moved.
-    pub(super) fn note_kept_closed(
-        &mut self,
-        reason: AbortReason,
-        weights: BTreeMap<Name, u32>,
-        shared: &mut Shared,
-    ) {
-        let trainers = |weights: &BTreeMap<Name, u32>| weights.values().filter(|&&it| it > 0).count() as u32;
-        let (all, sites) = (trainers(&weights), numbers(weights.keys(), shared.roster).collect());
-        let most_movers = if reason == AbortReason::TooFewMoved {
-            2
-        } else if let Some(lopsided) = self.charter.body.lopsided_among(self.weight_cap(), weights) {
-            let movers = trainers(&lopsided);
-            let (charter, values) = (&self.charter.body, Vec::from_iter(lopsided.values().copied()));
-            let cap = if movers < all {
-                charter.cap_beside_idle_sites(self.weight_cap(), &values, self.opened_sums.permit())
-            } else {
-                charter.needed_cap(self.weight_cap(), values)
-            };
-            self.lower_cap_for(cap, sites, lopsided, shared);
-            movers
-        } else {
-            all
-        };
-        if most_movers < all {
-            self.opened_sums.expect_idle(all - most_movers, &self.charter.body, shared.roster);
-        }
-    }
-
-    /// Takes the `cap` that these declared `weights` among the latest round's `sites` call for, if nothing forbids it.
-    fn lower_cap_for(
-        &mut self,
-        cap: Option<u32>,
-        sites: SiteSet,
-        weights: BTreeMap<Name, u32>,
-        shared: &mut Shared,
-    ) {
-        let charter = &self.charter.body;
-        if let Some(weight_cap) = cap
-            && self.opened_sums.check_cap(weight_cap, self.newest().number, charter, shared.roster).is_ok()
-        {
-            self.opened_sums.lower_cap(weight_cap, sites);
-            let round = self.round();
-            let dealings = round.into_iter().flat_map(|round| round.dealings_of(&heaviest_three(&weights)));
-            let dealings = dealings.map(Into::into).collect();
-            shared.audit.record(Event::CapLowered {
-                round: self.rounds.last(),
-                weight_cap,
-                weights,
-                dealings,
-            });
-        }
-    }
-
-    /// Asks the holders for the shares that open the sum of the updates, or aborts the round if the gate forbids that. From
-    /// this entry on, the sum counts as opened.
-    pub(super) fn open(
-        &mut self,
-        held: Forecast,
-        idle_sites: u32,
-        clipped: ClippedSites,
-        shared: &mut Shared,
-    ) -> Outcome {
-        let (number, is_scoring, training) = (self.rounds.last(), self.is_scoring(), self.training());
+    /// Asks the holders for the shares that open the sum of the updates. From this entry on, the sum counts as opened.
+    pub(super) fn open(&mut self, held: Forecast, idle_sites: u32, shared: &mut Shared) -> Outcome {
+        let is_scoring = self.is_scoring();
         let Some(round) = self.rounds.open_mut() else { return Outcome::NoOp };
         let Some((sites, context)) = round.reviewable_sites().zip(round.context()) else {
             return Outcome::NoOp;
         };
-        let weights = round.weights(&sites, shared.roster);
         let is_fixed = context.plan.clipping.is_fixed || held.plan.clipping.is_fixed;
         let clipping = (!is_scoring).then_some(Clipping { is_fixed, ..context.plan.clipping });
-        let idle = if is_scoring { sites.len() as u32 } else { idle_sites };
-        let training = training.clipping(if is_fixed { ClippedSites::Mixed } else { clipped });
-        let other_work = &round.other_work(&sites, shared.roster);
-        let sum = ReviewedSum { sites: &sites, weights, idle, clipping, training, other_work };
-        if self.opened_sums.restore_cap(&sum, &self.charter.body, shared.roster) {
-            shared.audit.record(Event::CapRestored { round: number, weight_cap: self.weight_cap() });
-            return self.abort(number, AbortReason::RetryRule, shared);
-        }
-        match self.opened_sums.admit(sum, &self.charter.body, shared.roster) {
-            Ok(Admitted { idle_sites, clipped_evenly }) => {
-                round.open();
-                self.calibration.go_on_with(held);
-                shared.audit.record(Event::Opened { round: number, idle_sites, clipped_evenly });
-                Outcome::Done
-            }
-            Err(Forbidden) => self.abort(number, AbortReason::RetryRule, shared),
-        }
-    }
-
-    /// Lets the cap rise again, if a cohort with these declared weights no longer needs it.
-    fn raise_cap_for(&mut self, weights: &BTreeMap<Name, u32>, shared: &mut Shared) {
-        if self.is_scoring() {
-            return;
-        }
-        let (round, declared) = (self.rounds.last(), Vec::from_iter(weights.values().copied()));
-        if self.opened_sums.raise_cap(&declared, &self.charter.body) {
-            shared.audit.record(Event::CapRaised {
-                round,
-                weight_cap: self.weight_cap(),
-                weights: weights.clone(),
-            });
-        } else if self.opened_sums.return_cap(&declared, &self.charter.body) {
-            shared.audit.record(Event::CapRestored { round, weight_cap: self.weight_cap() });
-        }
-    }
-
-    fn rule_with<'a>(&self, outlook: Outlook, roster: &'a Roster) -> Rule<&'a Name> {
-        let is_scoring = self.is_scoring();
-        let idle = if is_scoring { Some(u32::MAX) } else { outlook.idle };
-        self.opened_sums.rule(Outlook { idle, is_scoring, ..outlook }, &self.charter.body, roster)
+        let trainers = round.accepted_weights().filter(|&weight| weight > 0).count();
+        let is_zero = !is_scoring && self.charter.body.trains() && idle_sites as usize >= trainers;
+        round.open();
+        self.opened_sums.note_opened(numbers(&sites, shared.roster), clipping, is_zero);
+        self.calibration.go_on_with(held);
+        shared.audit.record(Event::Opened { round: self.rounds.last(), is_zero });
+        Outcome::Done
     }
 }

@@ -2,7 +2,7 @@
 
 use wardround_identity::{Digest, Name, Signed};
 use wardround_protocol::numbering::LAST_STEP_AFTER_A_RESTORE;
-use wardround_protocol::{AbortReason, Event, Restoration, RetryWaiver, Settings, Steering, Version};
+use wardround_protocol::{AbortReason, Event, Restoration, RestoreWaiver, Settings, Steering, Version};
 
 use super::Study;
 use crate::alliance::audit::Audit;
@@ -30,11 +30,7 @@ impl Study {
             Steering::Restore(signed) if signed.body.version == newest.number + 1 => {
                 self.version(signed.body.from_version)?
             }
-            Steering::AllowRetry(signed)
-                if signed.body.after_backup.and(self.opened_sums.restored_at()).is_some() =>
-            {
-                newest
-            }
+            Steering::WaiveRestore(_) if self.opened_sums.restored_at().is_some() => newest,
             _ => return None,
         };
         Some(version).filter(|it| !self.versions.is_deleted(it.number))
@@ -49,13 +45,8 @@ impl Study {
             Steering::AbortRound { round } => _ = self.abort(round, AbortReason::Operator, shared),
             Steering::KeepOnNodes { version } => self.versions.keep_on_nodes(version, by, shared.audit)?,
             Steering::Stop => self.stop(by, shared),
-            Steering::AllowRetry(waiver) => self.allow_retry(waiver, by, shared)?,
-            Steering::AllowCap(permit) => {
-                if !permit.verify(root).is_ok_and(|permit| permit.study == self.digest) {
-                    return Err(Rejection::ForeignCapPermit);
-                }
-                self.opened_sums.allow_cap(permit, by, shared.audit);
-            }
+            Steering::StopAfterRound => self.stop_after_round(by, shared),
+            Steering::WaiveRestore(waiver) => self.waive_restore(waiver, by, shared)?,
             Steering::Retain(rule) => {
                 if !rule.verify(root).is_ok_and(|rule| rule.study == self.digest) {
                     return Err(Rejection::ForeignRetention);
@@ -112,6 +103,15 @@ impl Study {
         }
     }
 
+    fn stop_after_round(&mut self, by: &Name, shared: &mut Shared) {
+        if self.round().is_none() {
+            self.stop(by, shared);
+        } else if !self.course.is_stopping() {
+            shared.audit.record(Event::Stopped { by: by.clone() });
+            self.course.begin_to_stop();
+        }
+    }
+
     fn amend(&mut self, settings: Settings, by: &Name, audit: &mut Audit) -> Result<(), Rejection> {
         if *self.course.next_settings() == settings {
             // This may be a late copy of an amendment from before a stop, so it must not start the study again.
@@ -135,42 +135,33 @@ impl Study {
         Ok(())
     }
 
-    fn allow_retry(
+    fn waive_restore(
         &mut self,
-        signed: Signed<RetryWaiver>,
+        signed: Signed<RestoreWaiver>,
         by: &Name,
         shared: &mut Shared,
     ) -> Result<(), Rejection> {
-        let Shared { roster, authority, audit, .. } = shared;
+        let Shared { authority, audit, .. } = shared;
         let waiver = signed.verify(&authority.root).map_err(|_| Rejection::ForeignWaiver)?;
         if (waiver.study, waiver.version) != (self.digest, self.newest().number) {
             return Err(Rejection::StaleWaiver { newest: self.newest().number });
         }
-        if waiver.after_backup.zip(self.opened_sums.restored_at()).is_some_and(|(signed, own)| signed != own)
-        {
+        // A deleted study can never go on, so there is nothing to waive, and no model to give a new number.
+        let Some(restored_at) = self.opened_sums.restored_at().filter(|_| !self.versions.is_erased()) else {
+            return Ok(());
+        };
+        if waiver.after_backup != restored_at {
             return Err(Rejection::WaiverForAnotherRestore);
         }
-        let ends_a_restore = waiver.after_backup.and(self.opened_sums.restored_at()).is_some();
-        // A deleted study can never go on, so there is nothing to waive, and no model to give a new number.
-        if self.versions.is_erased() {
-            return Ok(());
-        }
-        if ends_a_restore && self.newest().step() >= LAST_STEP_AFTER_A_RESTORE {
+        if self.newest().step() >= LAST_STEP_AFTER_A_RESTORE {
             return Err(Rejection::BeyondLimits(format!(
                 "a restored study ends at step {LAST_STEP_AFTER_A_RESTORE}, and this one has got that far; stop it, and \
                  start another from its newest model"
             )));
         }
-        if let Some(site) = waiver.sites.iter().find(|site| roster.get(site).is_none()) {
-            return Err(Rejection::UnknownSite(site.clone()));
-        }
-        let restored_at = self.opened_sums.waive(waiver, &self.charter.body, roster);
-        // The other sites get a fresh chance, before `status` asks the root to give up their protection too.
-        self.rounds.forgive_all_but(&waiver.sites);
-        audit.record(Event::RetryAllowed { waiver: signed, by: by.clone() });
-        if let Some(restored_at) = restored_at {
-            self.skip_lost_numbers(restored_at, audit);
-        }
+        self.opened_sums.note_restore_waived();
+        audit.record(Event::RestoreWaived { waiver: signed, by: by.clone() });
+        self.skip_lost_numbers(restored_at, audit);
         Ok(())
     }
 
@@ -201,7 +192,7 @@ impl Study {
             return Err(Rejection::Archived(from_version));
         }
         // A study that is scoring its last version has no room for another.
-        if self.newest().number >= self.last_version() {
+        if self.newest().number >= self.last_version() || self.course.is_stopping() {
             return Err(Rejection::Finished);
         }
         self.abort(self.rounds.last(), AbortReason::Operator, shared);

@@ -1,6 +1,6 @@
 //! What each site is told. It is read from the ledger, so no site hears of a step before the log has it.
 
-use wardround_identity::{Digest, Name};
+use wardround_identity::Name;
 use wardround_protocol::{KeepUp, KeptVersions, Poll, SiteEvent, SiteEvents, Stage};
 
 use super::Study;
@@ -45,15 +45,9 @@ impl Study {
             events,
             finished,
             kept_versions,
-            unopened_model: finished.then(|| self.unopened_model()).flatten(),
             pending_questions: Some(pending_questions),
             ..SiteEvents::nothing(cursor)
         })
-    }
-
-    fn unopened_model(&self) -> Option<Digest> {
-        Some(self.newest().hash)
-            .filter(|&model| self.opened_sums.restored_at().is_none() && !self.trains_on(model))
     }
 
     fn kept_versions(&self) -> KeptVersions {

@@ -48,20 +48,14 @@ impl Study {
     }
 
     /// Takes the steps that need no decision. A stage ends when every invited site has answered, since no leader would
-    /// wait any longer, and its decision would cost another commit. The exception is a retry, in which the leader may have
-    /// to leave sites out. A closed round is sealed once its batches are stored.
+    /// wait any longer, and its decision would cost another commit.
+    /// A closed round is sealed once its batches are stored.
     pub(crate) fn take_due_steps(&mut self, shared: &mut Shared) {
-        if let Some(step) = self.round().and_then(Round::step_after_all_answers)
-            && !self.retry_rule(shared.roster).applies()
-        {
+        if let Some(step) = self.round().and_then(Round::step_after_all_answers) {
             self.decide_in_round(self.rounds.last(), step, shared);
         }
         if self.round().is_some_and(|round| round.is_ready_to_seal(shared.nodes)) {
-            let rule = self.rule_for_seals(shared.roster);
-            self.rounds
-                .open_mut()
-                .into_iter()
-                .for_each(|round| round.seal(&rule, shared.authority, shared.audit));
+            self.rounds.open_mut().into_iter().for_each(|round| round.seal(shared.authority, shared.audit));
         }
         self.versions.delete_due(&self.needs(), shared.audit);
         self.rounds.note_entry(self.wants_round(), shared.audit.at);
@@ -96,7 +90,6 @@ impl Study {
 
     /// Lets the round and the inquests do without the sites that are revoked, convicted or given a new key.
     pub(crate) fn follow_roster(&mut self, shared: &mut Shared) {
-        self.opened_sums.note_keys(&self.charter.body, shared.roster);
         self.drop_shut_out_sites(shared);
         self.settle_inquests(shared);
     }
@@ -127,20 +120,21 @@ impl Study {
         self.abort_with(round, why, None, shared)
     }
 
-    /// Lets an amendment take effect, and ends the study if it has its versions.
+    /// Lets an amendment take effect, and ends the study if it has its versions or was told to stop.
     pub(super) fn between_rounds(&mut self, audit: &mut Audit) {
         let time_box = self.course.time_box();
         self.course.apply_amendment();
         if self.course.time_box() != time_box {
             self.rounds.set_deadline(Deadline::default());
         }
-        if self.has_ended_training() && !self.is_scoring() {
+        // A study that stops still repeats a round for a better encoding, or no other study could take up its last model.
+        let repeats = self.rounds.attempts().calls_for_a_repeat() && self.wants_round();
+        if self.course.is_stopping() && !repeats || self.has_ended_training() && !self.is_scoring() {
             self.course.finish(self.newest(), audit);
         }
     }
 
     fn decide_in_round(&mut self, number: u64, decision: Decision, shared: &mut Shared) -> Outcome {
-        let rule = self.rule_for_seals(shared.roster);
         let Some(round) = self.rounds.open_mut() else { return Outcome::NoOp };
         match decision {
             Decision::Invite(_) => Outcome::NoOp,
@@ -154,13 +148,9 @@ impl Study {
                 self.abort(number, AbortReason::BatchLost, shared)
             }
             Decision::Void(batch) => self.rounds.void(&batch, shared.audit),
-            Decision::LeaveOut(_) if !rule.applies() => Outcome::NoOp,
             Decision::LeaveOut(sites) => self.rounds.leave_out(sites, shared.audit),
-            Decision::Close => round.close(&rule),
-
-            Decision::OpenSum { forecast, idle_sites, clipped } => {
-                self.open(forecast, idle_sites, clipped, shared)
-            }
+            Decision::Close => round.close(),
+            Decision::OpenSum { forecast, idle_sites } => self.open(forecast, idle_sites, shared),
             Decision::Save(new) => self.save(new, shared),
             Decision::Score(metrics) => self.score(metrics, shared),
             Decision::Repeat { after, .. } | Decision::Investigate(Inquiry { after, .. })
@@ -275,7 +265,6 @@ impl Study {
             hash: new.version.hash,
             parent: parent.hash,
             sites: sites.clone(),
-            weight_cap: self.weight_cap(),
             clipped_sites: new.clipped_sites,
             clip_norm: new.clip_norm,
             zeroed_variances: (new.zeroed_variances > 0).then_some(new.zeroed_variances),
@@ -324,8 +313,8 @@ impl Study {
         shared: &mut Shared,
     ) -> Outcome {
         let Some(ended) = self.rounds.abort(round, reason, shared) else { return Outcome::NoOp };
-        if matches!(reason, AbortReason::OneSiteOutweighs | AbortReason::TooFewMoved) {
-            self.note_kept_closed(reason, ended.accepted_weights(), shared);
+        if ended.accepted() > 0 && !ended.invitation().is_scoring {
+            self.opened_sums.note_trained_on();
         }
         shared.audit.record(Event::Aborted { round, reason });
         if reason == AbortReason::RejectedByValidation

@@ -68,7 +68,7 @@ impl Study {
 
     /// Goes on in a new cluster. `open_round` was under way when the backup was made.
     ///
-    /// Sums may have been opened on the newest model after the backup, and the retry rule cannot know which. So no
+    /// Sums may have been opened on the newest model after the backup, and the study cannot know which. So no
     /// round starts until the root has signed a waiver.
     pub(crate) fn resume_from_backup(&mut self, open_round: Option<u64>, audit: &mut Audit) {
         self.versions.resume_from_backup(&self.needs(), audit);

@@ -10,7 +10,7 @@
 //! | The study [needs](Needs) it | The study says so, or the root gives up even the last version |
 //! | A running backup lists it | The backup's end, or its silence |
 //!
-//! A deleted version keeps its number, its hash and its record of opened sums, so the retry rule forgets nothing. It only
+//! A deleted version keeps its number, its hash and its record of opened sums. It only
 //! leaves the files that the replicas must keep. They remove a file once no version of any study names it.
 
 use std::collections::{BTreeMap, BTreeSet};

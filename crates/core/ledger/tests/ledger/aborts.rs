@@ -43,15 +43,6 @@ fn window_rule_when_the_absent_sites_are_all_neighbours() {
 }
 
 #[test]
-fn retry_rule_when_a_set_differs_by_one_site_from_one_that_was_opened() {
-    let mut rig = opened_and_aborted();
-    rig.play_until(Stage::Upload);
-    rig.accept(0..QUORUM + 1);
-    assert_eq!(rig.decide(Decision::Close), Outcome::NoOp);
-    rig.is_given_up(AbortReason::RetryRule);
-}
-
-#[test]
 fn too_few_confirmations() {
     let mut rig = Rig::at(Stage::Confirm);
     rig.send_confirmations(0..THRESHOLD - 1).send_confirmations(0..THRESHOLD - 1);
@@ -128,12 +119,6 @@ fn operator_aborts_only_the_round_that_it_names() {
     assert!(rig.ledger.round().is_some());
     rig.steer(Steering::AbortRound { round: 1 });
     rig.has_aborted(AbortReason::Operator);
-}
-
-fn opened_and_aborted() -> Rig {
-    let mut rig = Rig::at(Stage::Unmask);
-    rig.order(Decision::Abort(AbortReason::TooFewShares));
-    rig
 }
 
 impl Rig {

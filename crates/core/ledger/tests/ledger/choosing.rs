@@ -5,12 +5,9 @@ use std::ops::Range;
 use wardround_fixtures::CurrentStudy;
 use wardround_ledger::{Decision, Outcome, Rejection, Study};
 use wardround_model::{Metrics, Provenance};
-use wardround_protocol::{
-    AbortReason, BestRule, Charter, Event, Mode, Operation, RetryWait, Settings, Stage, Steering, Target,
-};
+use wardround_protocol::{BestRule, Charter, Event, Mode, Operation, Settings, Stage, Steering, Target};
 
 use crate::deletion::{begin_backup, kept, retain};
-use crate::retries::{restore, wait};
 use crate::rig::*;
 
 #[test]
@@ -44,17 +41,6 @@ fn a_scoring_round_saves_nothing_and_no_other_round_ends_without_saving() {
     assert_eq!(rig.steer(restoration), Outcome::Rejected(Rejection::Finished));
     rig.order(Decision::Score(None));
     assert_eq!((rig.decide(Decision::Score(None)), rig.version()), (Outcome::NoOp, 1));
-}
-
-#[test]
-fn a_scoring_round_is_repeated_only_as_the_retry_rule_allows() {
-    let mut rig = with_patience(1);
-    save(&mut rig, None);
-    rig.seal_with(0..=QUORUM);
-    rig.play_until(Stage::Unmask);
-    rig.order(Decision::Abort(AbortReason::TooFewShares));
-    let waits = wait(&rig, 0..QUORUM as u32);
-    assert!(matches!(waits, Some(RetryWait::Sites { missing, .. }) if missing == [name(QUORUM)]));
 }
 
 #[test]
@@ -192,7 +178,6 @@ fn going_back_to_before_a_site_joined_takes_its_jump_back() {
     for with_newcomers in [5.0, 0.1] {
         let mut rig = after_figures(None, &[(4, 0.9), (7, with_newcomers), (7, with_newcomers)]);
         restore(&mut rig, 0);
-        rig.steer(Steering::AllowRetry(rig.waiver(&[0, 1, 2, 3, 4, 5, 6])));
         report(&mut rig, &[(4, 0.95), (4, 0.901)]);
         assert_eq!(best(&rig), 0);
         report(&mut rig, &[(4, 0.899)]);
@@ -376,7 +361,6 @@ fn undoing_a_way_back_still_finds_the_version_with_the_best_figure_as_it_is() {
     report(&mut rig, &[(4, 0.7)]);
     assert!(kept(&rig).contains(&5), "{:?}", kept(&rig));
     restore(&mut rig, 2);
-    rig.steer(Steering::AllowRetry(rig.waiver(&[0, 1, 2, 3, 4])));
     report(&mut rig, &[(5, 2.9)]);
     assert!(!kept(&rig).contains(&5));
 }
@@ -388,7 +372,6 @@ fn once_the_best_is_lost_no_version_beats_an_earlier_one_that_its_own_sites_pref
     save(&mut rig, None);
     report(&mut rig, &[(4, 0.1), (7, 0.5)]);
     restore(&mut rig, 0);
-    rig.steer(Steering::AllowRetry(rig.waiver(&[0, 1, 2, 3, 4, 5, 6])));
     report(&mut rig, &[(7, 0.9)]);
     restore(&mut rig, 3);
     report(&mut rig, &[(7, 0.6)]);
@@ -416,7 +399,6 @@ fn a_model_that_repeated_steps_make_again_is_kept_apart_from_its_scoring_round()
         score(&mut rig, 0.8);
         amend(&mut rig, |settings| settings.rounds = 9);
         restore(&mut rig, 0);
-        rig.steer(Steering::AllowRetry(rig.waiver(&[])));
         report(&mut rig, &[(6, 0.9), (sites, 0.8)]);
         assert_eq!(study(&rig).metrics().unwrap().loss.is_some(), is_shown);
     }

@@ -3,7 +3,9 @@
 use wardround_fixtures::CurrentStudy;
 use wardround_identity::{Digest, Time};
 use wardround_ledger::{Backup, Command, Outcome, Rejection};
-use wardround_protocol::{BACKUP_LEASE, Event, Operation, Retention, RetryWaiver, Settings, Stage, Steering};
+use wardround_protocol::{
+    BACKUP_LEASE, Event, Operation, RestoreWaiver, Retention, Settings, Stage, Steering,
+};
 
 use crate::restores::{restore, waive};
 use crate::rig::*;
@@ -142,8 +144,8 @@ fn no_waiver_gives_a_deleted_study_a_version() {
     retain(&mut rig, |it| (it.finished_at, it.last) = (Some(0), 0));
     let backup = Backup::of(&rig.ledger);
     restore(&mut rig, &backup);
-    let waiver = RetryWaiver { after_backup: Some(rig.now), ..rig.waiver(&[]).body };
-    assert_eq!(rig.steer(Steering::AllowRetry(root().sign(waiver))), Outcome::Done);
+    let waiver = RestoreWaiver { study: rig.study(), version: 0, after_backup: rig.now };
+    assert_eq!(rig.steer(Steering::WaiveRestore(root().sign(waiver))), Outcome::Done);
     assert_eq!(rig.version(), 0);
     assert_eq!(kept(&rig), [0; 0]);
 }

@@ -35,8 +35,7 @@ fn so_it_is_when_the_same_sites_repeat_a_step_after_going_back() {
     for silent in [0, 1] {
         let mut rig = for_many_rounds(Rig::sized(12, 6));
         assert!(shows_its_loss(&mut rig, 0..12));
-        crate::retries::restore(&mut rig, 0);
-        rig.steer(Steering::AllowRetry(rig.waiver(&[])));
+        restore(&mut rig, 0);
         assert_eq!(shows_its_loss_without(&mut rig, 0..12, silent), silent == 0);
     }
 }

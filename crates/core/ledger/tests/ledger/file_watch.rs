@@ -85,7 +85,6 @@ fn act_at_random(rig: &mut Rig, now: Time, backups: &mut Vec<u64>, rng: &mut Std
         }
         6 => {
             rig.steer(Steering::Restore(rig.restoration(version)));
-            rig.steer(Steering::AllowRetry(rig.waiver(&[])));
         }
         _ => save(rig, rng.random_range(0..40), rng.random_range(30..60)),
     }

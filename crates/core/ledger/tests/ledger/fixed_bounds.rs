@@ -6,9 +6,8 @@ use wardround_fixtures::CurrentStudy;
 use wardround_identity::Name;
 use wardround_ledger::Decision;
 use wardround_plan::{Clipping, RepeatCause};
-use wardround_protocol::{AbortReason, ChangedTerms, Operation, RetryWait, Stage, Steering};
+use wardround_protocol::{AbortReason, Operation, RetryWait, Stage, Steering};
 
-use crate::retries::{restore, wait};
 use crate::rig::*;
 
 const OUTLIER: usize = 3;
@@ -49,20 +48,16 @@ fn the_sites_that_sit_out_do_so_in_fixed_groups_of_at_least_three() {
 }
 
 #[test]
-fn a_fixed_bound_survives_a_restore_and_gives_way_only_to_a_waiver_for_every_site() {
+fn a_fixed_bound_survives_a_restore() {
     let mut rig = after_a_lost_sum_that_clipped_the_outlier(8, 4);
     let fixed = clipping(&rig);
     restore(&mut rig, 1);
-    for (waived, is_fixed) in [(7, true), (8, false)] {
-        rig.steer(Steering::AllowRetry(rig.waiver(&Vec::from_iter(0..waived))));
-        rig.play_until(Stage::Upload);
-        assert_eq!(rig.placement(0).context.plan.clipping, Clipping { is_fixed, ..fixed });
-        rig.order(Decision::Abort(AbortReason::Operator));
-    }
+    rig.play_until(Stage::Upload);
+    assert_eq!(rig.placement(0).context.plan.clipping, fixed);
 }
 
 #[test]
-fn status_names_the_waiver_once_no_group_has_helped_against_updates_that_have_all_grown() {
+fn status_names_the_bound_once_no_group_has_helped_against_updates_that_have_all_grown() {
     for (sites, quorum, rounds) in [(4, 4, 2), (5, 4, 4), (12, 8, 5)] {
         let mut rig = after_a_lost_sum_that_clipped_the_outlier(sites, quorum);
         rig.update = 0.5;
@@ -70,13 +65,10 @@ fn status_names_the_waiver_once_no_group_has_helped_against_updates_that_have_al
             assert_eq!(wait(&rig, 0..sites as u32), None);
             retry(&mut rig, sites);
         }
-        let Some(RetryWait::Sites { exposed, changed_terms, .. }) = wait(&rig, 0..sites as u32) else {
-            panic!("no wait")
-        };
-        assert_eq!((exposed.len(), changed_terms), (sites, Some(ChangedTerms::Bound)));
-        rig.steer(Steering::AllowRetry(rig.waiver(&Vec::from_iter(0..sites))));
-        assert_eq!(wait(&rig, 0..sites as u32), None);
-        assert!((0..4).any(|_| matches!(retry(&mut rig, sites).1, Decision::Save(_))));
+        assert_eq!(
+            wait(&rig, 0..sites as u32),
+            Some(RetryWait::FixedBound { sites: (0..sites).map(name).collect() })
+        );
     }
 }
 

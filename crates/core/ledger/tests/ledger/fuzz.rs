@@ -38,7 +38,7 @@ fn noise() -> impl Strategy<Value = Noise> {
         Just(Decision::FormCommittee),
         Just(Decision::FormCohort),
         Just(Decision::Close),
-        Just(Decision::Abort(AbortReason::RetryRule)),
+        Just(Decision::Abort(AbortReason::WindowRule)),
     ];
     prop_oneof![
         2 => vec(byte(), 0..100).prop_map(Noise::Arbitrary),
@@ -108,7 +108,7 @@ fn signed_again(mut command: Command) -> Command {
             SiteMessage::LockedRelease(release) => sign(release, &key_of(sender)),
             SiteMessage::Release(release) => sign(release, &key_of(sender)),
             SiteMessage::Complain(complaint) => sign(complaint, &key_of(sender)),
-            SiteMessage::Withdraw(_) | SiteMessage::NoteWork(_) => {}
+            SiteMessage::Withdraw(_) => {}
         },
         _ => {}
     }

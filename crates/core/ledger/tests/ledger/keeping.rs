@@ -78,7 +78,6 @@ impl World {
                 self.left.insert(self.rig.version(), self.figures.clone());
                 self.given_up.extend(study(&self.rig).best().map(|best| best.version));
                 assert_eq!(self.rig.steer(Steering::Restore(self.rig.restoration(earlier))), Outcome::Done);
-                self.rig.steer(Steering::AllowRetry(self.rig.waiver(&[])));
                 self.figures = self.left.range(earlier..).next().unwrap().1.clone();
                 self.figures.retain(|&version, _| version <= earlier);
             }

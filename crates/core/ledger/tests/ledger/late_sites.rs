@@ -11,6 +11,8 @@ use crate::rig::*;
 /// Long enough that no least wait plays a part.
 const TIME_BOX: Duration = Duration::from_secs(100);
 
+const LOPSIDED_WITHOUT_THE_LAST: [u32; QUORUM + 1] = [100, 60, 5, 4, 50];
+
 #[test]
 fn a_hung_trainer_holds_a_round_for_ten_boxes_at_most_while_another_site_stands_by() {
     assert_ends_within_ten_boxes(&lacks_one_upload(timed(Rig::sized(QUORUM, QUORUM), TIME_BOX)));
@@ -64,28 +66,28 @@ fn rounds_that_another_site_ended_at_once_do_not_lengthen_the_wait_for_one_that_
 
 #[test]
 fn a_hung_trainer_holds_a_retry_that_has_its_quorum_for_ten_boxes_at_most() {
-    assert_ends_within_ten_boxes(&retry_with_its_quorum(timed(Rig::new(), TIME_BOX)));
+    assert_ends_within_ten_boxes(&lopsided_with_its_quorum(timed(Rig::new(), TIME_BOX)));
 }
 
 #[test]
 fn a_hung_trainer_holds_a_retry_that_has_its_quorum_for_ten_boxes_at_most_however_short_they_are() {
     let time_box = Duration::from_secs(1);
-    let rig = retry_with_its_quorum(timed(Rig::new(), time_box));
+    let rig = lopsided_with_its_quorum(timed(Rig::new(), time_box));
     let decided = Leader::new(0..INVITED).within(11 * time_box, &rig);
-    assert_eq!(decided, Some((10_000, Decision::Abort(AbortReason::RetryRule))));
+    assert_eq!(decided, Some((10_000, Decision::Abort(AbortReason::OneSiteOutweighs))));
 }
 
 #[test]
 fn short_boxes_do_not_end_a_retry_in_which_a_node_has_failed_or_that_needs_the_same_site_again() {
     let time_box = Duration::from_secs(1);
-    let mut rig = retry_with_its_quorum(timed(Rig::new(), time_box));
+    let mut rig = lopsided_with_its_quorum(timed(Rig::new(), time_box));
     let mut leader = Leader::new(0..INVITED);
     leader.node_failed_at = Some(Duration::ZERO);
     assert_eq!(leader.next(&rig).0, 20_000);
 
     rig.now = rig.now + 9 * time_box;
-    rig.order(Decision::Abort(AbortReason::RetryRule));
-    rig.play_until(Stage::Upload);
+    rig.order(Decision::Abort(AbortReason::OneSiteOutweighs));
+    deal(&mut rig, &LOPSIDED_WITHOUT_THE_LAST);
     rig.accept(0..QUORUM);
     assert_eq!(Leader::new(0..INVITED).next(&rig).0, 40_000);
 }
@@ -190,14 +192,9 @@ pub fn lacks_one_upload(mut rig: Rig) -> Rig {
     rig
 }
 
-/// The retry rule forbids the seal until one more site has delivered.
-pub fn retry_with_its_quorum(mut rig: Rig) -> Rig {
-    rig.play_until(Stage::Upload);
-    rig.accept(0..QUORUM + 1);
-    rig.seal();
-    rig.send_confirmations(0..INVITED).send_mask_keys(0..INVITED).open();
-    rig.order(Decision::Abort(AbortReason::TooFewShares));
-    rig.play_until(Stage::Upload);
+/// The weights are lopsided until one more site has delivered.
+pub fn lopsided_with_its_quorum(mut rig: Rig) -> Rig {
+    deal(&mut rig, &LOPSIDED_WITHOUT_THE_LAST);
     rig.accept(0..QUORUM);
     rig
 }

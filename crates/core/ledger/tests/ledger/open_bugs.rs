@@ -7,9 +7,7 @@ use wardround_ledger::Outcome;
 use wardround_protocol::{Settings, Stage, Steering};
 use wardround_secagg::Pass;
 
-use crate::gate::{long_study, lose_a_sum, saves};
 use crate::late_sites::{lacks_one_upload, timed};
-use crate::retries::{open_and_abort, seals, wait};
 use crate::rig::*;
 
 /// The two sums then differ by one patient's record.
@@ -81,25 +79,12 @@ fn no_saved_step_is_nearly_the_heaviest_sites_update() {
     const WEIGHTS: [u32; 7] = [80, 2, 2, 2, 2, 2, 2];
     let mut rig = Rig::new();
     assert!(saves(&mut rig, &WEIGHTS, 0..7));
-    let cap = rig.ledger.study().unwrap().weight_cap();
-    let weights = WEIGHTS.map(|weight| f64::from(wardround_protocol::capped(weight, cap)));
+    let weights = WEIGHTS.map(f64::from);
     let cosine = weights[0] / weights.iter().map(|it| it * it).sum::<f64>().sqrt();
     assert!(
         cosine < 0.99,
         "known issue: heavy-site-shows: the step has a cosine of {cosine} with one update"
     );
-}
-
-/// The only way on for a study that has lost a site for good.
-#[test]
-#[should_panic(expected = "known issue: waiver-shows-update")]
-fn the_waiver_that_ends_a_wait_for_a_missing_site_does_not_show_its_update() {
-    let mut rig = long_study(5, 4, |_| {});
-    lose_a_sum(&mut rig, &[60; 5], 0..5);
-    assert!(wait(&rig, 0..4).is_some());
-    rig.steer(Steering::AllowRetry(rig.waiver(&[4])));
-    let is_saved = saves(&mut rig, &[60; 4], 0..4);
-    assert!(!is_saved, "known issue: waiver-shows-update: the two sums differ by the update of {}", name(4));
 }
 
 #[test]

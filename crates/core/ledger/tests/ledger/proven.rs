@@ -145,11 +145,7 @@ fn no_sum_is_opened_in_which_a_forger_has_hidden_that_honest_sites_were_clipped(
         seal_beside(&mut rig, forged);
         let Decision::Investigate(inquiry) = rig.conclude() else { panic!("no inquest") };
         assert_eq!((inquiry.after, Some(inquiry.row as usize)), (Pass::Reports, report_row));
-        assert!(!rig.events.contains(&Event::Opened {
-            round: 2,
-            idle_sites: Vec::new(),
-            clipped_evenly: false
-        }));
+        assert!(!rig.events.contains(&Event::Opened { round: 2, is_zero: false }));
         assert!(rig.ledger.suspended().contains(&name(0)));
     }
 }
@@ -172,7 +168,7 @@ fn a_sum_that_wrapped_or_was_too_coarse_counts_as_opened_and_is_repeated_with_no
         assert!(rig.ledger.suspended().is_empty());
 
         let before = rig.ledger.clone();
-        assert!(!crate::retries::seals(&mut rig, 0..QUORUM + 1));
+        assert!(rig.events.iter().any(|event| matches!(event, Event::Opened { .. })));
         rig.ledger = before;
         rig.seal_with(0..QUORUM);
         assert!(matches!(rig.conclude(), Decision::Save(_)), "{cause:?}");

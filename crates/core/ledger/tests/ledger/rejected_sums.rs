@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use wardround_fixtures::CurrentStudy;
 use wardround_identity::Name;
 use wardround_ledger::Decision;
-use wardround_protocol::{AbortReason, Operation, RetryWait, RetryWaiver, Settings, Stage, Steering};
+use wardround_protocol::{AbortReason, Operation, Settings, Stage, Steering};
 
 use crate::rig::*;
 
@@ -24,33 +24,17 @@ fn a_site_that_spoils_every_sum_is_found_and_rests_alone() {
     }
 }
 
-/// Once two groups of three have sat out, a sum without the seventh site would reveal that site's update.
 #[test]
-fn among_seven_sites_the_retry_rule_may_protect_the_last_implicated_one_until_the_root_waives_it() {
-    let mut waivers = 0;
+fn among_seven_sites_each_is_found_without_the_root() {
     for culprit in 0..7 {
         let mut study = Study::new(7, 7, 4);
         let is_rejected = |sites: &[usize], _| sites.contains(&culprit);
-        if !study.try_to_save(7, is_rejected) {
-            assert_eq!(study.implicated(), [name(culprit)]);
-            // Once that site's update is known, the earlier sums isolate others too. So the waiver must name them.
-            let wait =
-                study.rig.ledger.retry_wait(study.rig.now, |site| site < 7 && site as usize != culprit);
-            let Some(RetryWait::Sites { exposed: sites, .. }) = wait else {
-                panic!("no waiver is asked for")
-            };
-            study.rig.steer(Steering::AllowRetry(
-                root().sign(RetryWaiver { sites, ..study.rig.waiver(&[]).body }),
-            ));
-            assert!(study.try_to_save(1, is_rejected));
-            (waivers, study.rejected) = (waivers + 1, 0);
-        }
+        study.save(7, is_rejected);
         study.save(19, is_rejected);
         assert!(study.rejected <= 7, "site {culprit}: {} rejected", study.rejected);
         assert_eq!(study.implicated(), [name(culprit)]);
         assert!((0..7).all(|site| site == culprit || study.counted[&site] >= 14), "{:?}", study.counted);
     }
-    assert_eq!(waivers, 1);
 }
 
 #[test]

@@ -117,16 +117,17 @@ pub fn eventful_study() -> Rig {
     rig.play_until(Stage::Reports);
     let repeat = rig.send_mask_keys(0..THRESHOLD).repeat_after(Pass::Reports);
     rig.order(repeat);
-    for ending in std::iter::repeat_n(Decision::Abort(AbortReason::RetryRule), 8) {
+    for ending in std::iter::repeat_n(Decision::Abort(AbortReason::TooFewKeys), 8) {
         rig.play_until(Stage::Keys);
         rig.order(ending);
     }
-    rig.steer(Steering::AllowRetry(rig.waiver(&[0])));
     rig.play_until(Stage::Keys);
     rig.steer(Steering::AbortRound { round: rig.round() });
     let settings = Settings { rounds: VERSIONS + 5, ..rig.ledger.study().unwrap().settings().clone() };
     let restoration = rig.restoration(0);
-    for act in [Steering::Amend(settings), Steering::Restore(restoration), Steering::Stop] {
+    for act in
+        [Steering::Amend(settings), Steering::Restore(restoration), Steering::StopAfterRound, Steering::Stop]
+    {
         assert_eq!(rig.steer(act), Outcome::Done);
     }
     rig

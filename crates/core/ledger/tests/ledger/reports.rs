@@ -21,23 +21,12 @@ fn a_round_whose_updates_outgrew_their_bounds_is_repeated_with_no_update_opened(
     rig.order(decision);
     assert!(rig.events.contains(&Event::Aborted { round: 2, reason: AbortReason::Recalibrate }));
     assert!(rig.ledger.suspended().is_empty());
-    assert!(!rig.events.contains(&Event::Opened { round: 2, idle_sites: Vec::new(), clipped_evenly: false }));
+    assert!(!rig.events.contains(&Event::Opened { round: 2, is_zero: false }));
 
     rig.play_until(Stage::Reports);
     assert!(matches!(rig.send_mask_keys(0..THRESHOLD).review_reports(), Decision::OpenSum { .. }));
     rig.play_until(Stage::Ended);
     assert_eq!(rig.version(), 2);
-}
-
-#[test]
-fn the_retry_rule_counts_a_sum_as_opened_only_from_the_second_pass() {
-    for (stage, closing) in [(Stage::Reports, Outcome::Done), (Stage::Unmask, Outcome::NoOp)] {
-        let mut rig = Rig::at(stage);
-        rig.send_mask_keys(0..THRESHOLD).order(Decision::Abort(AbortReason::TooFewShares));
-        rig.play_until(Stage::Upload);
-        rig.accept(0..QUORUM + 1);
-        assert_eq!(rig.decide(Decision::Close), closing, "{stage:?}");
-    }
 }
 
 #[test]
@@ -57,7 +46,7 @@ fn the_second_pass_begins_only_after_the_first_and_only_once() {
     assert_eq!(rig.requests_for_shares(), [Secret::ReportSeed, Secret::MaskKey]);
     assert_eq!(rig.decide(rig.opening()), Outcome::NoOp);
     rig.send_mask_keys(0..THRESHOLD).open();
-    assert_eq!(*rig.last_event(), Event::Opened { round: 1, idle_sites: Vec::new(), clipped_evenly: false });
+    assert_eq!(*rig.last_event(), Event::Opened { round: 1, is_zero: false });
     assert_eq!(rig.requests_for_shares(), [Secret::ReportSeed, Secret::SelfSeed]);
     assert_eq!(rig.decide(rig.opening()), Outcome::NoOp);
 }

@@ -5,11 +5,10 @@ use std::time::Duration;
 
 use wardround_fixtures::CurrentStudy;
 use wardround_identity::codec;
-use wardround_ledger::{Backup, Command, Decision, Outcome};
+use wardround_ledger::{Backup, Command, Outcome};
 use wardround_protocol::release::formats;
-use wardround_protocol::{AbortReason, Event, Operation, Stage, Steering, Version};
+use wardround_protocol::{Event, Operation, Stage, Steering, Version};
 
-use crate::retries::{save_a_version, waiver_after_backup};
 use crate::rig::*;
 
 #[test]
@@ -32,20 +31,6 @@ fn no_number_is_used_twice_whichever_backups_are_restored_in_whatever_order() {
         _ => None,
     }));
     assert_eq!((saved.len(), BTreeSet::from_iter(&saved).len()), (7, 7));
-}
-
-#[test]
-fn a_study_of_sums_waits_for_its_sites_until_it_has_a_version_whatever_its_rounds_number() {
-    let mut rig = Rig::signed(5, 4, |charter| {
-        charter.sums = serde_json::from_str(r#"{"patients": {"limit": 1000.0, "shape": []}}"#).unwrap();
-    });
-    let backup = Backup::of(&rig.ledger);
-    rig.play_until(Stage::Keys);
-    rig.order(Decision::Abort(AbortReason::TooFewKeys));
-    assert!(Leader::new(0..4).next(&rig).0 >= 30_000);
-    restore(&mut rig, &backup);
-    waive(&mut rig);
-    assert_eq!([4, 5].map(|online| Leader::new(0..online).next(&rig).0), [30_000, 0]);
 }
 
 #[test]
@@ -92,7 +77,7 @@ fn a_study_that_the_backup_lacks_uses_new_numbers_when_it_is_started_again() {
     let lost = (rig.round(), rig.version());
     restore(&mut rig, &backup);
     assert_eq!(rig.apply(rig.start_study(&[0, 1])), Outcome::Done);
-    rig.steer(Steering::AllowRetry(waiver_after_backup(&rig)));
+    rig.steer(Steering::WaiveRestore(waiver_after_backup(&rig)));
     assert!(rig.round() > lost.0 && rig.version() > lost.1);
     assert_eq!(rig.ledger.study().unwrap().newest().step(), 0);
 }
@@ -125,7 +110,7 @@ fn a_study_that_has_no_step_left_after_a_restore_says_so_when_it_is_given_the_wa
     let at = bytes.windows(old.len()).position(|window| window == old).unwrap();
     bytes.splice(at..at + old.len(), new);
     restore(&mut rig, &codec::decode(&bytes).unwrap());
-    let Outcome::Rejected(why) = rig.steer(Steering::AllowRetry(waiver_after_backup(&rig))) else {
+    let Outcome::Rejected(why) = rig.steer(Steering::WaiveRestore(waiver_after_backup(&rig))) else {
         panic!("the waiver was taken, and the study waits for it all the same")
     };
     assert!(why.to_string().contains("start another"), "{why}");
@@ -168,5 +153,5 @@ pub fn restore(rig: &mut Rig, backup: &Backup) {
 }
 
 pub fn waive(rig: &mut Rig) {
-    assert_eq!(rig.steer(Steering::AllowRetry(waiver_after_backup(rig))), Outcome::Done);
+    assert_eq!(rig.steer(Steering::WaiveRestore(waiver_after_backup(rig))), Outcome::Done);
 }

@@ -258,12 +258,6 @@ fn the_forecast_of_every_study_that_may_start_fits_in_the_log() {
     forecast.plan.tensors = vec![Some(span); most];
     // The replicated log takes commands of up to 16 MiB.
     assert!(
-        wardround_identity::codec::encode(&Decision::OpenSum {
-            forecast,
-            idle_sites: 0,
-            clipped: wardround_plan::ClippedSites::Nobody
-        })
-        .len()
-            < 14 << 20
+        wardround_identity::codec::encode(&Decision::OpenSum { forecast, idle_sites: 0 }).len() < 14 << 20
     );
 }

@@ -7,7 +7,6 @@ use wardround_identity::{Digest, Name};
 use wardround_ledger::{Command, Decision, Outcome, Rejection};
 use wardround_protocol::{Charter, Operation, Restoration, RetryWait, Risk, Settings, Stage, Steering};
 
-use crate::retries::wait;
 use crate::rig::*;
 
 #[test]
@@ -132,4 +131,33 @@ fn is_used_by(study: &str) -> Outcome {
 
 fn called(name: &str) -> Name {
     name.parse().unwrap()
+}
+
+#[test]
+fn a_study_that_stops_after_its_round_leaves_its_last_model_free_and_one_that_is_cut_off_does_not() {
+    for (act, is_free) in [(Steering::StopAfterRound, true), (Steering::Stop, false)] {
+        let mut rig = Rig::at(Stage::Upload);
+        rig.accept(0..QUORUM);
+        rig.steer(act);
+        assert_eq!(rig.ledger.study().unwrap().is_finished(), !is_free);
+        if is_free {
+            rig.seal();
+            rig.conclude();
+        }
+        let study = rig.ledger.study().unwrap();
+        assert_eq!((study.is_finished(), study.newest().number), (true, u64::from(is_free)));
+        assert_eq!(study.trains_on(study.newest().hash), !is_free);
+        assert_eq!(flaw_in_the_log(&mut rig), None);
+    }
+}
+
+#[test]
+fn a_study_that_is_stopping_ends_with_an_aborted_round_unless_that_only_needs_another_encoding() {
+    let mut rig = Rig::at(Stage::Reports);
+    rig.steer(Steering::StopAfterRound);
+    let repeat = rig.send_mask_keys(0..THRESHOLD).repeat_after(wardround_secagg::Pass::Reports);
+    rig.order(repeat);
+    rig.play_until(Stage::Keys);
+    rig.order(Decision::Abort(wardround_protocol::AbortReason::TooFewKeys));
+    assert!(rig.ledger.study().unwrap().is_finished());
 }

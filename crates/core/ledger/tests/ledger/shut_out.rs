@@ -34,11 +34,7 @@ fn a_revocation_between_the_seal_and_the_opening_aborts_the_round_only_if_that_s
         assert_eq!(rig.ledger.cursor().stage, stage);
         rig.operate(Operation::Revoke(name(0)));
         assert!(rig.events.contains(&Event::Aborted { round: 1, reason: AbortReason::SiteShutOut }));
-        assert!(!rig.events.contains(&Event::Opened {
-            round: 1,
-            idle_sites: Vec::new(),
-            clipped_evenly: false
-        }));
+        assert!(!rig.events.contains(&Event::Opened { round: 1, is_zero: false }));
     }
 }
 

@@ -15,7 +15,7 @@ const STAGES: [Stage; 6] =
 #[test]
 fn a_finished_study_keeps_nothing_for_each_tensor_once_another_has_started() {
     let mut rig = Rig::new();
-    crate::retries::save_a_version(&mut rig);
+    save_a_version(&mut rig);
     rig.steer(Steering::Stop);
     let forecast = |rig: &Rig| rig.ledger.studies().iter().next().unwrap().forecast().clone();
     let learned = forecast(&rig);
@@ -222,12 +222,17 @@ fn an_upload_that_one_study_accepted_gets_neither_a_ring_index_nor_a_receipt_in_
 #[test]
 fn what_the_root_signed_for_one_study_is_rejected_in_another() {
     let mut rig = Rig::new();
-    let (restoration, waiver) = (rig.restoration(0), rig.waiver(&[0]));
+    let restoration = rig.restoration(0);
+    let waiver = root().sign(wardround_protocol::RestoreWaiver {
+        study: rig.study(),
+        version: 0,
+        after_backup: rig.now,
+    });
     rig.steer(Steering::Stop);
     rig.start_another("stroke");
     assert_eq!(rig.steer(Steering::Restore(restoration)), Outcome::Rejected(Rejection::ForeignRestoration));
     assert_eq!(
-        rig.steer(Steering::AllowRetry(waiver)),
+        rig.steer(Steering::WaiveRestore(waiver)),
         Outcome::Rejected(Rejection::StaleWaiver { newest: 0 })
     );
 }

@@ -59,9 +59,6 @@ pub struct Charter {
     pub colluders: u32,
     /// A site with more samples weighs this much.
     pub max_weight: u32,
-    /// How far the study may lower that cap, if one site outweighs the rest. It is `None` in a charter of an earlier
-    /// release, whose root did not sign that rule.
-    pub least_weight_cap: Option<u32>,
     /// How far one site may move the model in one round.
     pub limits: UpdateLimits,
     /// The relative error that the encoding may cause in each tensor's step. A larger one makes uploads and downloads smaller.

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use wardround_identity::Name;
 use wardround_model::{MetricKind, Metrics};
-use wardround_secagg::retry::SiteSet;
+use wardround_secagg::SiteSet;
 
 use super::{BestRule, Charter, Mode, Ranked};
 

@@ -20,7 +20,6 @@ impl StudyFile {
             blur,
             colluders,
             max_weight,
-            least_weight_cap,
             limits,
             precision,
             max_rounds,
@@ -52,8 +51,6 @@ impl StudyFile {
         } = signed;
         let has_other_least_training =
             self.least_training_s.is_some() && self.least_training_ms()? != *least_training_ms;
-        // A charter of an earlier release has no least cap, so the default applies only to later ones.
-        let wanted_least_cap = self.least_weight_cap.or(least_weight_cap.and(Some(1)));
         let changes = [
             ("model", self.has_other_model_than(*first_model)?),
             ("train", self.trains() != signed.trains()),
@@ -63,7 +60,6 @@ impl StudyFile {
             ("blur", self.blur != *blur),
             ("colluders", self.colluders.is_some_and(|wanted| wanted != *colluders)),
             ("max_samples", self.max_samples != Some(*max_weight)),
-            ("least_weight_cap", wanted_least_cap != *least_weight_cap),
             ("max_abs_update or clip_norm", self.limits()? != *limits),
             ("precision", self.precision() != *precision),
             ("max_rounds", self.max_rounds.is_some_and(|wanted| wanted != *max_rounds)),

@@ -14,7 +14,7 @@ const LISTS: [&str; 6] = ["readers", "sites", "trainable", "frozen", "local", "b
 /// Without these a study is open to all, or has no noise. They are refused in the tables inside `[settings]` too.
 const OPEN_BY_DEFAULT: [&str; 3] = ["readers", "sites", "privacy"];
 /// The optional keys that protect hospitals. These are recognized even if they are misspelled.
-const SAFEGUARDS: [&str; 13] = [
+const SAFEGUARDS: [&str; 12] = [
     "readers",
     "sites",
     "privacy",
@@ -27,7 +27,6 @@ const SAFEGUARDS: [&str; 13] = [
     "blur",
     "colluders",
     "clip_norm",
-    "least_weight_cap",
 ];
 /// Words that trainers use, which happen to be one letter away from a safeguard.
 const OTHER_WORDS: [&str; 8] =

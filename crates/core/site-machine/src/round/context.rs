@@ -1,7 +1,6 @@
 //! The checks on a round's context that members and holders share.
 
-use wardround_identity::PublicKey;
-use wardround_protocol::{Charter, Context, MAX_INVITED};
+use wardround_protocol::{Context, MAX_INVITED};
 use wardround_secagg::Ring;
 
 use crate::Misbehaviour;
@@ -34,10 +33,9 @@ impl Round {
         let least_total = u64::from(size).saturating_sub(charter.shown_sites.len() as u64);
         let totals = least_total..=u64::from(size) * u64::from(weights.heaviest);
         let plausible = weights.sites == size
-            && weights.heaviest <= context.capped(charter.max_weight)
+            && weights.heaviest <= charter.max_weight
             && totals.contains(&weights.total);
         require(plausible, Misbehaviour::WrongWeights)?;
-        require(has_signed_cap(context, charter, &turn.me.root), Misbehaviour::UnsignedCap)?;
 
         let masked_in = match &turn.write_ahead.contribution {
             Some(Contribution::Masked { upload, .. }) => Some(upload.body.context),
@@ -46,13 +44,4 @@ impl Round {
         let is_first = masked_in.is_none_or(|digest| digest == context.digest());
         require(is_first && only(&mut self.context, context), Misbehaviour::SecondContext)
     }
-}
-
-/// Whether the root has signed for the context's cap on weights, if it has one.
-fn has_signed_cap(context: &Context, charter: &Charter, root: &PublicKey) -> bool {
-    context.weight_cap.is_none_or(|cap| {
-        let permit = context.cap_permit.as_ref().and_then(|permit| permit.verify(root).ok());
-        let permit = permit.filter(|permit| permit.study == context.study);
-        charter.forbids_lopsided_sums() && charter.check_cap(cap, permit).is_ok()
-    })
 }

@@ -13,7 +13,7 @@ use wardround_identity::Digest;
 use wardround_model::{Base, Reporter, Trained};
 use wardround_proofs::{Prover, Statement};
 use wardround_protocol::{
-    Obligation, Placed, Placement, SiteMessage, Upload, UploadFormat, Withdrawal, WithdrawalCause, WorkNote,
+    Obligation, Placed, Placement, SiteMessage, Upload, UploadFormat, Withdrawal, WithdrawalCause,
 };
 
 use crate::case::Case;
@@ -120,14 +120,6 @@ impl Round {
             }
             fitting => fitting,
         };
-        if let Contents::Plain(Trained { was_cut_short, other_tensors, .. }) = contents
-            && (was_cut_short || other_tensors.is_some())
-            && !self.invited.invitation().is_scoring
-        {
-            let note =
-                WorkNote { study: self.invited.study(), round: self.number(), was_cut_short, other_tensors };
-            turn.send(SiteMessage::NoteWork(turn.me.key.sign(note)));
-        }
         *turn.layout = Some(base.layout().clone());
         self.update.state = State::Trained(base, contents);
         self.proceed(turn)
@@ -308,8 +300,7 @@ impl Round {
                     round_secret: secrets.mark_key(),
                 };
                 let seed = rounding_seed(&turn.me.name, self.invited.invitation().era());
-                let update =
-                    PlannedUpdate { base, trained, weight: context.capped(turn.write_ahead.weight), seed };
+                let update = PlannedUpdate { base, trained, weight: turn.write_ahead.weight, seed };
                 let work = Work::Planned { update, reporter, slot, mark_key: secrets.mark_key() };
                 MaskJob { round, body, work, charge: None, fixed_delay: None }
             }

@@ -70,7 +70,6 @@ fn kinds(effects: &[Effect]) -> Vec<&'static str> {
         Effect::RoundOver => "over",
         Effect::Caught { .. } => "caught",
         Effect::NotApproved { .. } => "not approved",
-        Effect::Send(SiteMessage::NoteWork(_)) => "note work",
         Effect::Finished => "finished",
     };
     effects.iter().map(kind).collect()

@@ -97,7 +97,6 @@ impl Play {
             colluders: COLLUDERS,
             max_weight: 100,
             blur: Vec::new(),
-            least_weight_cap: Some(1),
             round_limits: Some(Default::default()),
             limits: UpdateLimits::uniform(1.0),
             precision: 0.001,
@@ -385,9 +384,7 @@ impl Play {
             cohort: cohort.tree().root(),
             ring: Ring::for_cohort(cohort.members.len() as u32, QUORUM, COLLUDERS),
             quorum: QUORUM,
-            weights: cohort.weights(None),
-            weight_cap: None,
-            cap_permit: None,
+            weights: cohort.weights(),
             plan: Default::default(),
             is_scoring: self.invitation.is_scoring,
             rotation: self.invitation.charter.body.privacy.map(|_| Digest::of(b"the rotation's seed")),
@@ -475,7 +472,6 @@ impl Sent {
             SiteMessage::Release(release) => drop(self.releases.insert((site, release.body.secret), release)),
             SiteMessage::Withdraw(_) | SiteMessage::Reply(_) | SiteMessage::LockedRelease(_) => {}
             SiteMessage::Complain(complaint) => self.complaints.push(complaint),
-            SiteMessage::NoteWork(_) => {}
         }
     }
 }
@@ -495,7 +491,6 @@ pub fn site_events(cursor: Cursor, events: impl Into<Vec<SiteEvent>>) -> Input {
         leader: None,
         model: None,
         kept_versions: None,
-        unopened_model: None,
     })
 }
 

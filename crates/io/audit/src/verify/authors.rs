@@ -239,14 +239,13 @@ impl Authors {
             Event::DeletionAllowed { rule, by } => {
                 (by, self.spend_on(by, steer(Steering::Retain(rule.clone()))))
             }
-            Event::CapAllowed { permit, by } => {
-                (by, self.spend_on(by, steer(Steering::AllowCap(permit.clone()))))
-            }
-            Event::RetryAllowed { waiver, by } => {
-                (by, self.spend_on(by, steer(Steering::AllowRetry(waiver.clone()))))
+            Event::RestoreWaived { waiver, by } => {
+                (by, self.spend_on(by, steer(Steering::WaiveRestore(waiver.clone()))))
             }
             // These two also abort the round under way, so their order stays open.
-            Event::Stopped { by } => (by, steering == Some((by.clone(), Steering::Stop))),
+            Event::Stopped { by } => {
+                (by, matches!(&steering, Some((who, Steering::Stop | Steering::StopAfterRound)) if who == by))
+            }
             Event::Restored { signature, by, .. } => (
                 by,
                 matches!(&steering, Some((who, Steering::Restore(signed))) if who == by && signed.signature == *signature),
@@ -263,9 +262,6 @@ impl Authors {
             Event::Aborted { .. }
             | Event::Convicted { .. }
             | Event::Invited { .. }
-            | Event::CapLowered { .. }
-            | Event::CapRaised { .. }
-            | Event::CapRestored { .. }
             | Event::Deleted { .. }
             | Event::CohortFormed { .. }
             | Event::Withdrew { .. }

@@ -178,29 +178,17 @@ pub enum Flaw {
     #[error("only {sites} sites are counted, and the quorum is {quorum}")]
     BelowQuorum { sites: usize, quorum: u32 },
 
-    // The retry rule.
+    // What a sum may show.
     #[error(
-        "with the sums opened earlier on its model, the sum of round {0} would isolate one or two sites, or the changes in their records"
+        "the sum of round {0} was clipped to another norm than an earlier one on its model, which could show a site"
     )]
-    UnsafeRetry(u64),
-    #[error("round {0} of a study with named sums was sealed with other sites than the version before")]
-    ChangedSites(u64),
+    ClippedOtherwise(u64),
     #[error("the sum of round {0} was opened although one of its sites outweighs the rest")]
     LopsidedSum(u64),
     #[error("{0} has two different weights in one round")]
     TwoWeights(Name),
-    #[error("the cap falls for a weight that {0} has not signed")]
-    UnsignedWeight(Name),
-    #[error("the round's weights do not call for this cap")]
-    NeedlessCap,
-    #[error("the root did not sign for this cap on weights")]
-    UnsignedCap,
     #[error("it deletes versions, or allows that, beyond what the root has signed for this study")]
     UnsignedDeletion,
-    #[error("the cap on weights changed after a sum was opened on this model")]
-    CapChangedOnOneModel,
-    #[error("the version's cap on weights is not the one in force")]
-    WrongCap,
     #[error("the root did not sign this waiver for this study and version")]
     ForgedWaiver,
     #[error("a round starts in a cluster that was restored from a backup, without the root's waiver")]

@@ -1,15 +1,14 @@
 //! Checking an export offline, trusting nothing but the alliance's root key.
 //!
-//! One pass does it, remembering only the tree's right edge, its checkpoints, the roster, and each study's opened sets and open round.
+//! One pass does it, remembering only the tree's right edge, its checkpoints, the roster, and each study's versions and open round.
 //! The signatures show that the coordinator wrote these lines; the rules show that what it wrote keeps its promises.
 
 mod authors;
+mod eras;
 mod evidence;
 mod flaw;
 mod history;
 mod inquests;
-
-mod retries;
 mod roster;
 mod round;
 mod rules;

@@ -32,8 +32,6 @@ enum Phase {
     Sealed,
     /// The size reports may be opened.
     Confirmed,
-    /// It was confirmed, but its weights have lowered the cap. It can only be aborted for them.
-    Lopsided,
     /// The updates may be opened.
     Opened,
     /// It began in an old format, and can only be aborted.
@@ -70,28 +68,6 @@ impl Round {
     pub fn weigh(&mut self, site: &Name, weight: u32) -> Result<(), Flaw> {
         ensure(self.invited.contains(site), Flaw::NotInvited(site.clone()))?;
         ensure(*self.weights.entry(site.clone()).or_insert(weight) == weight, Flaw::TwoWeights(site.clone()))
-    }
-
-    /// Takes the weights for which the cap is lowered. They must be the cohort's, or else the `lopsided` ones among the
-    /// sealed sites'.
-    pub fn weigh_for_cap(
-        &mut self,
-        weights: &BTreeMap<Name, u32>,
-        lopsided: impl FnOnce(BTreeMap<Name, u32>) -> Option<BTreeMap<Name, u32>>,
-    ) -> Result<(), Flaw> {
-        if self.phase != Phase::Forming {
-            self.require(Phase::Confirmed)?;
-            self.phase = Phase::Lopsided;
-            return ensure(lopsided(self.standing_weights()).as_ref() == Some(weights), Flaw::NeedlessCap);
-        }
-        weights.iter().try_for_each(|(site, &weight)| self.weigh(site, weight))?;
-        // Only the cohort can upload.
-        self.invited.retain(|site| weights.contains_key(site));
-        ensure(weights.len() >= self.quorum as usize, Flaw::NeedlessCap)
-    }
-
-    pub fn is_forming(&self) -> bool {
-        self.phase == Phase::Forming
     }
 
     pub fn excuse(&mut self, site: &Name) {
@@ -161,8 +137,7 @@ impl Round {
     pub fn abort(&self, reason: AbortReason) -> Result<(), Flaw> {
         match reason {
             AbortReason::RejectedByValidation | AbortReason::SitesDisagree => self.require(Phase::Opened),
-            AbortReason::OneSiteOutweighs if self.phase == Phase::Lopsided => Ok(()),
-            AbortReason::TooFewMoved | AbortReason::OneSiteOutweighs => self.require(Phase::Confirmed),
+            AbortReason::TooFewMoved => self.require(Phase::Confirmed),
             // The size reports alone can show these.
             AbortReason::Garbage | AbortReason::Recalibrate => {
                 self.require(Phase::Confirmed).or(self.require(Phase::Opened))
@@ -171,7 +146,7 @@ impl Round {
             | AbortReason::TooFewDeals
             | AbortReason::TooFewUploads
             | AbortReason::WindowRule
-            | AbortReason::RetryRule
+            | AbortReason::OneSiteOutweighs
             | AbortReason::TooFewConfirmations
             | AbortReason::TooFewShares
             | AbortReason::BadShares
@@ -215,7 +190,6 @@ impl Round {
             Phase::Uploading { .. } => "taking uploads",
             Phase::Sealed => "sealed",
             Phase::Confirmed => "confirmed",
-            Phase::Lopsided => "to be aborted for its weights",
             Phase::Opened => "opened",
             Phase::Migrated => "from before the migration",
         })

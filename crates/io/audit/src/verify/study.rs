@@ -2,20 +2,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use wardround_identity::{Digest, Name, PublicKey, Signature, Signed};
+use wardround_identity::{Digest, Name, PublicKey, Signature, Signed, Time};
 use wardround_legacy::audit as old;
 use wardround_model::Metrics;
 use wardround_plan::RepeatCause;
 use wardround_protocol::numbering::{step_of, version_after_restore};
 use wardround_protocol::{
-    AbortReason, CapPermit, Charter, Conviction, Dealing, Event, Line, Packed, Panel, Patience, PrivacySpent,
-    Ranked, Restoration, Retention, RetryWaiver, Settings, Upload, heaviest_three,
+    AbortReason, Charter, Conviction, Event, Line, Panel, Patience, PrivacySpent, Ranked, Restoration,
+    RestoreWaiver, Retention, Settings, Upload,
 };
 
+use super::eras::Eras;
 use super::flaw::{Flaw, ensure};
 use super::inquests::Inquests;
-
-use super::retries::Retries;
 use super::roster::Roster;
 use super::round::Round;
 
@@ -51,8 +50,6 @@ pub(super) struct Study {
     open: Option<Round>,
     /// For each site, the rounds that ended with its upload accepted.
     uploads: BTreeMap<Name, u64>,
-    /// The root's latest permit to lower the cap on weights.
-    cap_permit: Option<CapPermit>,
     /// The root's latest rule for deleting versions.
     retention: Option<Retention>,
     /// The cluster has been restored since that rule was given.
@@ -65,7 +62,9 @@ pub(super) struct Study {
     /// The quorum of the latest settings, with which a finished study would go on.
     last_quorum: u32,
     pub inquests: Inquests,
-    pub retries: Retries,
+    eras: Eras,
+    /// When the cluster was restored from a backup, if the root has not yet let the study go on.
+    pub restored_at: Option<Time>,
 }
 
 /// What all studies share, as of the line being read.
@@ -88,7 +87,6 @@ impl Study {
             rounds: BTreeMap::new(),
             open: None,
             uploads: BTreeMap::new(),
-            cap_permit: None,
             retention: None,
             is_retention_suspended: false,
             at_target: BTreeSet::new(),
@@ -97,7 +95,8 @@ impl Study {
 
             last_quorum: settings.quorum,
             inquests: Inquests::default(),
-            retries: Retries::new(&settings.trainer_settings),
+            eras: Eras::default(),
+            restored_at: None,
         }
     }
 
@@ -120,7 +119,7 @@ impl Study {
                 let (newest, hash) = self.newest();
                 ensure((after, Some(version)) == (newest, due_number), Flaw::WrongGap)?;
                 self.models.insert(version, hash);
-                self.retries.renumber(version);
+                self.eras.copy(version, newest);
             }
             Event::Convicted { site, conviction } => self.convict(site, &conviction, roster, root_key)?,
             Event::Amended { settings, .. } => self.amend(&settings)?,
@@ -148,23 +147,13 @@ impl Study {
                 self.round(round)?.void(&sites)?;
                 tally.voided += sites.len() as u64;
             }
-            Event::Sealed { round, sites } => {
-                self.round(round)?.seal(&sites)?;
-                let weights = self.round(round)?.standing_weights();
-                self.retries.seal(round, &sites, &weights, &self.charter)?;
-            }
+            Event::Sealed { round, sites } => self.round(round)?.seal(&sites)?,
             Event::Confirmed { round } => self.round(round)?.confirm()?,
-            Event::Opened { round, idle_sites, clipped_evenly } => {
+            Event::Opened { round, is_zero } => {
                 self.round(round)?.open()?;
                 let weights = self.round(round)?.standing_weights();
-                let cap = self.retries.weight_cap();
-                ensure(!self.charter.is_lopsided(cap, weights.values().copied()), Flaw::LopsidedSum(round))?;
-                self.retries.check_terms(round, &weights, (&idle_sites, clipped_evenly), &self.charter)?;
-                self.retries.open(weights);
-            }
-            Event::CapAllowed { permit, .. } => {
-                let permit = permit.verify(root_key).ok().filter(|permit| permit.study == self.digest);
-                self.cap_permit = Some(permit.ok_or(Flaw::UnsignedCap)?.clone());
+                ensure(!self.charter.is_lopsided(weights.into_values()), Flaw::LopsidedSum(round))?;
+                self.eras.open(is_zero);
             }
             Event::DeletionAllowed { rule, .. } => {
                 let follows = |rule: &Retention, present: &Retention| {
@@ -179,44 +168,9 @@ impl Study {
             Event::Deleted { from, before } => {
                 ensure(self.may_delete(from, before), Flaw::UnsignedDeletion)?;
             }
-            Event::CapLowered { round, weight_cap, weights, dealings } => {
-                if self.round(round)?.is_forming() {
-                    self.check_dealings(round, &weights, &dealings, roster)?;
-                }
-                let (charter, cap) = (self.charter.clone(), self.retries.weight_cap());
-                self.round(round)?.weigh_for_cap(&weights, |sealed| charter.lopsided_among(cap, sealed))?;
-                let declared = Vec::from_iter(weights.into_values());
-                let needed = if declared.len() < self.round(round)?.standing_weights().len() {
-                    charter.cap_beside_idle_sites(cap, &declared, self.cap_permit.as_ref())
-                } else {
-                    charter.needed_cap(cap, declared)
-                };
-                ensure(needed == Some(weight_cap), Flaw::NeedlessCap)?;
-                self.charter.check_cap(weight_cap, self.cap_permit.as_ref()).or(Err(Flaw::UnsignedCap))?;
-                self.retries.lower_cap(weight_cap)?;
-            }
-            Event::CapRaised { round, weight_cap, weights } => {
-                self.round(round)?.weigh_for_cap(&weights, |_| None)?;
-
-                self.retries.raise_cap(weight_cap, &Vec::from_iter(weights.into_values()), &self.charter)?;
-            }
-            Event::CapRestored { round, weight_cap } => {
-                ensure(self.round(round).is_ok(), Flaw::WrongCap)?;
-                self.retries.restore_cap(weight_cap)?;
-            }
-            Event::RetryAllowed { waiver, .. } => self.waive(&waiver, root_key)?,
+            Event::RestoreWaived { waiver, .. } => self.waive(&waiver, root_key)?,
             Event::Saved {
-                round,
-                version,
-                hash,
-                parent,
-                sites,
-                weight_cap,
-                clip_norm,
-                clipped_sites,
-                epsilon_spent,
-                metrics,
-                ..
+                round, version, hash, parent, sites, clip_norm, epsilon_spent, metrics, ..
             } => {
                 ensure(!self.patience.has_run_out(&self.charter), Flaw::WrongPatience)?;
                 if let Some(figure) = self.figure(metrics, &sites)
@@ -225,11 +179,7 @@ impl Study {
                     self.patience.note(rule, figure);
                 }
                 self.round(round)?.save(&sites)?;
-                ensure(weight_cap == self.retries.weight_cap(), Flaw::WrongCap)?;
-                ensure(self.retries.clips_alike(clip_norm), Flaw::UnsafeRetry(round))?;
-                if clipped_sites > 0 {
-                    self.retries.note_outlier();
-                }
+                ensure(self.eras.save(version, clip_norm), Flaw::ClippedOtherwise(round))?;
                 self.extend_chain(version, hash, parent)?;
                 tally.saved += 1;
                 tally.counted += self.close_round();
@@ -239,7 +189,6 @@ impl Study {
                 self.figure(metrics, &sites);
                 ensure(self.charter.scores_last && version == self.newest().0, Flaw::WrongScoring)?;
                 self.round(round)?.save(&sites)?;
-                self.retries.note_scored();
                 tally.counted += self.close_round();
             }
             Event::PatienceRanOut { version } => {
@@ -340,29 +289,7 @@ impl Study {
         }
 
         self.last_quorum = settings.quorum;
-        self.retries.amend(&settings.trainer_settings);
         Ok(())
-    }
-
-    /// A site may have been revoked, or have got a new key, since it dealt.
-    fn check_dealings(
-        &self,
-        round: u64,
-        weights: &BTreeMap<Name, u32>,
-        dealings: &[Packed<Signed<Dealing>>],
-        roster: &Roster,
-    ) -> Result<(), Flaw> {
-        heaviest_three(weights).into_iter().try_for_each(|site| {
-            let is_its_own = |Packed(signed): &Packed<Signed<Dealing>>| {
-                let (dealing, key) = (&signed.body, signed.body.signer);
-                (dealing.study, dealing.round, &dealing.site, dealing.weight)
-                    == (self.digest, round, site, weights[site])
-                    && (roster.key_of(site) == Some(key)
-                        || roster.was_retired_since(&key, self.rounds[&round]))
-                    && signed.verify(&key).is_ok()
-            };
-            ensure(dealings.iter().any(is_its_own), Flaw::UnsignedWeight(site.clone()))
-        })
     }
 
     fn restore(
@@ -379,25 +306,20 @@ impl Study {
         signed.verify(root_key).or(Err(Flaw::ForgedRestoration))?;
         ensure(self.models.get(&from_version) == Some(&hash), Flaw::NeverSaved(hash))?;
         self.models.insert(version, hash);
-        self.retries.restore(version, from_version);
+        self.eras.copy(version, from_version);
         self.panel.go_back(version, from_version);
 
         self.patience = Patience::default();
         Ok(())
     }
 
-    fn waive(&mut self, waiver: &Signed<RetryWaiver>, root_key: &PublicKey) -> Result<(), Flaw> {
+    fn waive(&mut self, waiver: &Signed<RestoreWaiver>, root_key: &PublicKey) -> Result<(), Flaw> {
         let (newest, _) = self.newest();
         let waiver = waiver.verify(root_key).or(Err(Flaw::ForgedWaiver))?;
-        ensure((waiver.study, waiver.version) == (self.digest, newest), Flaw::ForgedWaiver)?;
-        self.retries.exempt(&waiver.sites, &self.charter);
-        if waiver.is_for_the_same_sites() {
-            self.retries.allow_the_same_sites();
-        }
-        if let Some(restored_at) = self.retries.restored_at.filter(|&at| waiver.after_backup == Some(at)) {
-            self.due_number = version_after_restore(newest, restored_at);
-            self.retries.restored_at.take_if(|_| self.due_number.is_some());
-        }
+        let wanted = (self.digest, newest, self.restored_at);
+        ensure((waiver.study, waiver.version, Some(waiver.after_backup)) == wanted, Flaw::ForgedWaiver)?;
+        self.due_number = version_after_restore(newest, waiver.after_backup);
+        self.restored_at.take_if(|_| self.due_number.is_some());
         Ok(())
     }
 
@@ -415,7 +337,7 @@ impl Study {
         let max_rounds = self.charter.max_rounds;
         let may_score = self.charter.scores_last && step_of(base_version) == max_rounds;
         ensure(step_of(base_version) < max_rounds || may_score, Flaw::TooManyVersions(max_rounds))?;
-        ensure(self.retries.restored_at.is_none(), Flaw::WaiverMissing)?;
+        ensure(self.restored_at.is_none(), Flaw::WaiverMissing)?;
         // A number used twice would let the first round's signatures be replayed in the second.
         ensure(self.last_round() < Some(round), Flaw::RoundReused(round))?;
         if let Some(outsider) = sites.iter().find(|site| !self.charter.members.has_site(site)) {
@@ -424,7 +346,6 @@ impl Study {
         sites.iter().try_for_each(|site| roster.is_innocent(site))?;
         self.inquests.just_spoiled = None;
         self.rounds.insert(round, seq);
-        self.retries.begin_round();
         self.open = Some(Round::new(round, quorum, sites));
         Ok(())
     }
@@ -446,7 +367,6 @@ impl Study {
         ensure(parent == newest_hash, Flaw::WrongParent)?;
         ensure(step_of(newest) < self.charter.max_rounds, Flaw::TooManyVersions(self.charter.max_rounds))?;
         self.models.insert(version, hash);
-        self.retries.save(version);
         Ok(())
     }
 
@@ -515,7 +435,6 @@ impl TryFrom<old::Study> for Study {
             rounds,
             open: open.map(Round::from),
             uploads,
-            cap_permit: None,
             retention: None,
             is_retention_suspended: false,
             at_target: BTreeSet::new(),
@@ -525,7 +444,8 @@ impl TryFrom<old::Study> for Study {
             // The old releases had no patience, and a study goes on without an amendment only after that has run out.
             last_quorum: 0,
             inquests: inquests.into(),
-            retries: retries.into(),
+            eras: Eras::default(),
+            restored_at: retries.restored_at,
         })
     }
 }

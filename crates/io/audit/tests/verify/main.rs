@@ -17,6 +17,5 @@ mod stored;
 mod story;
 mod studies;
 mod tampering;
-mod terms;
 mod weights;
 mod withheld;

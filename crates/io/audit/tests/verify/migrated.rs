@@ -58,25 +58,6 @@ fn a_round_that_was_open_can_only_be_aborted_and_its_number_is_spent() {
 }
 
 #[test]
-fn a_sum_that_was_opened_before_binds_the_retry() {
-    for old in in_both_formats(OldLog::new().open(1, 0, "a b c d")) {
-        let abort = [Event::Aborted { round: 1, reason: AbortReason::Operator }];
-        assert_eq!(going_on(&old, &abort, 1, "a b c").flaw(), Some(Flaw::UnsafeRetry(9)));
-        assert_eq!(going_on(&old, &abort, 1, "a b c d").flaw(), None);
-    }
-}
-
-#[test]
-fn the_roots_waiver_lasts_and_a_deadlines_exemption_ends() {
-    let mut old = exempted_after(DEADLINE_MS);
-    assert_eq!(going_on(&old, &[], 1, "a b c e").flaw(), Some(Flaw::UnsafeRetry(9)));
-    let (study, sites) = (old.charter.digest(), names("d"));
-    let waiver = wardround_legacy::protocol::RetryWaiver { study, version: 0, sites, after_backup: None };
-    old.add("retry_allowed", json!({"waiver": old.root.sign(waiver)}));
-    assert_eq!(going_on(&old, &[], 1, "a b c e").flaw(), None);
-}
-
-#[test]
 fn revocations_of_sites_keys_and_operators_last() {
     let mut old = OldLog::new();
     old.add("revoked", json!({"site": "e", "key": key("e").public()}));

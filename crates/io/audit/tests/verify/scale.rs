@@ -97,7 +97,7 @@ fn round_events(round: u64, sites: &[String]) -> Vec<Event> {
     events.extend([
         Event::Sealed { round, sites: names(&all) },
         Event::Confirmed { round },
-        Event::Opened { round, idle_sites: Vec::new(), clipped_evenly: false },
+        Event::Opened { round, is_zero: false },
         saved(round, round, &all),
     ]);
     events

@@ -3,7 +3,6 @@
 
 mod credentials;
 pub mod faults;
-pub mod operator;
 pub mod senders;
 pub mod strikes;
 pub mod upkeep;

@@ -106,23 +106,13 @@ fn tell(Line { seq, at, study: name, event, .. }: Line, began: &mut BTreeMap<Nam
         Event::VersionsLost { after, version } => {
             info!(seq, study, after, version, "went on above the versions that the backup lacks")
         }
-        Event::CapRaised { round, weight_cap, .. } => {
-            info!(seq, study, round, weight_cap, "raised the cap on weights")
-        }
-        Event::CapRestored { round, weight_cap } => {
-            info!(seq, study, round, weight_cap, "went back to the last version's cap on weights")
-        }
-        Event::CapLowered { round, weight_cap, .. } => {
-            info!(seq, study, round, weight_cap, "lowered the cap on weights")
-        }
         Event::TargetReached { version } => info!(seq, study, version, "a version has reached the target"),
         Event::Scored { round, version, .. } => info!(seq, study, round, version, "scored the last version"),
         Event::PatienceRanOut { version } => info!(seq, study, version, "the study's patience has run out"),
         Event::StudyFinished { version } => info!(seq, study, version, "finished the study"),
-        Event::StudyStarted { .. }
-        | Event::Resumed { .. }
-        | Event::RetryAllowed { .. }
-        | Event::CapAllowed { .. } => tallies.restart_wait(study),
+        Event::StudyStarted { .. } | Event::Resumed { .. } | Event::RestoreWaived { .. } => {
+            tallies.restart_wait(study)
+        }
         // These are in the audit log alone. They are listed so that the compiler asks about each new kind.
         Event::Amended { .. }
         | Event::Restored { .. }

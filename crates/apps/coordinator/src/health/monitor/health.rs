@@ -6,7 +6,7 @@ use std::sync::Arc;
 use wardround_identity::{Digest, Kit, Membership, Role, Time};
 use wardround_ledger::{Round, Study};
 use wardround_protocol::release::RELEASE;
-use wardround_protocol::{CapObstacle, Health, PeerHealth, Status};
+use wardround_protocol::{Health, PeerHealth, Status};
 
 use crate::intake::Intake;
 use crate::log::LogView;
@@ -38,9 +38,6 @@ impl Monitor {
             status.aborts.iter_mut().for_each(|aborts| aborts.failing.clear());
             if let Some(wait) = &mut status.cap_wait {
                 (wait.heaviest, wait.needed_cap) = (None, None);
-                if let CapObstacle::SumOpened { sites, .. } = &mut wait.obstacle {
-                    sites.clear();
-                }
             }
             status.site_wait.iter_mut().for_each(|wait| wait.sites.clear());
             status.spoiled.iter_mut().for_each(|spoiled| spoiled.sites.clear());
@@ -97,7 +94,6 @@ impl Monitor {
             }),
             stretch: study.and_then(|study| study.time_spent().stretch()),
             time_spent: study.map(Study::time_spent).unwrap_or_default(),
-            weight_cap: study.and_then(Study::weight_cap),
             cap_wait: study
                 .and_then(|study| study.cap_wait(ledger.roster(), self.log.now(), is_online, &weights)),
             site_wait: study.and_then(|study| study.site_wait(ledger.roster(), self.log.now(), is_online)),

@@ -220,7 +220,7 @@ fn of_study(status: &Status, study: &Study, tallies: &Tallies) -> Gauges {
     let wait = tallies.waiting_since.lock().get(study.name().as_str()).unwrap_or(&tallies.started).elapsed();
     vec![
         ("study_running", "1 if the study should be saving versions", running.into()),
-        ("study_retry_blocked", "1 if the retry rule lets no round start", status.retry_blocked.into()),
+        ("study_retry_blocked", "1 if the next step cannot be taken safely", status.retry_blocked.into()),
         ("study_version", "The newest saved version", status.version as f64),
         ("study_last_version", "The version with which the study ends", status.rounds as f64),
         (

@@ -3,21 +3,18 @@
 //! The sums of two studies on one model can be subtracted, which gives the update of a hospital that is in only one. The
 //! hospitals that are in both are the ones that can see it coming, and without them no update cancels.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, BufRead, BufReader, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use serde::{Deserialize, Serialize};
 use tracing::warn;
-use wardround_client::failover::{Link, Nodes};
 use wardround_identity::{Digest, Name};
 use wardround_model::Base;
-use wardround_net::blocking;
-use wardround_protocol::{Charter, ModelUse, Poll, Risk};
+use wardround_protocol::{Charter, ModelUse, Risk};
 
 use super::line_index::LineIndex;
-use super::unopened::Finding;
 
 /// One study's use of one model, and a line of the record.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -27,7 +24,7 @@ pub(crate) struct UsedModel {
     charter: Digest,
     has_noise: bool,
     accepts_sharing: bool,
-    /// Such a line takes back the same use before it, which was [in no opened sum](super::unopened).
+    /// Such a line takes back the same use before it, which was in no opened sum. Only releases up to 0.5.0 wrote one.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_freed: bool,
 }
@@ -36,17 +33,6 @@ pub(crate) struct UsedModel {
 pub(crate) struct UsedModels {
     kit: PathBuf,
     index: Arc<Mutex<LineIndex>>,
-    /// The use that this agent has itself added and may yet take back, with the hash of that model's file.
-    last_added: Arc<Mutex<Option<(Digest, UsedModel)>>>,
-}
-
-/// The file `unopened-STUDY` in the kit, which outlasts an agent that ends in mid-round.
-///
-/// It holds the use that the agent may yet take back, and is removed before the site could release a share. Once another
-/// study has freed that model, it says so instead. A file that is missing or torn frees nothing.
-pub(crate) struct Note {
-    path: PathBuf,
-    charter: Digest,
 }
 
 const FILE: &str = "used-models.jsonl";
@@ -91,52 +77,12 @@ impl UsedModel {
 
 impl UsedModels {
     pub fn in_kit(kit: &Path) -> Self {
-        Self { kit: kit.into(), index: Arc::default(), last_added: Arc::default() }
+        Self { kit: kit.into(), index: Arc::default() }
     }
 
     /// The study that forbids this use, if any. Of two that clash, the one that was recorded first may go on.
     pub fn earlier_study(&self, wanted: &UsedModel) -> io::Result<Option<Name>> {
         Ok(self.earlier_use(wanted)?.map(|used| used.study))
-    }
-
-    /// Frees the model from a study that has ended unopened while its agent was not running.
-    pub async fn free_for(&self, wanted: &UsedModel, nodes: &Nodes<impl Link>) -> io::Result<()> {
-        let (record, wanted) = (self.clone(), wanted.clone());
-        let find = move || {
-            let note = record.earlier_use(&wanted)?.map(|used| record.note(&used.study, used.charter));
-            io::Result::Ok(note.filter(|note| note.read().is_some()))
-        };
-        let Some(note) = blocking(find).await? else { return Ok(()) };
-        let news = nodes.ask_replicas(Poll { study: note.charter, resting: true, ..Poll::default() }).await;
-        let (record, unopened) =
-            (self.clone(), news.filter(|it| it.finished).and_then(|it| it.unopened_model));
-        // That study's agent may have been running until its end, so the note is read only now.
-        blocking(move || match note.read() {
-            Some((file, used)) if Some(file) == unopened => {
-                let freed = UsedModel { is_freed: true, ..used };
-                note.write(file, &freed)?.sync_all()?;
-                record.append(&freed)
-            }
-            _ => Ok(()),
-        })
-        .await
-    }
-
-    pub fn note(&self, study: &Name, charter: Digest) -> Note {
-        Note { path: self.kit.join(format!("unopened-{study}")), charter }
-    }
-
-    /// Takes up the note of this study's last agent, and returns the hash of its model.
-    pub fn resume(&self, note: &Note) -> Option<Digest> {
-        let (file, used) = note.read().filter(|(_, used)| !used.is_freed)?;
-        *self.last_added.lock().unwrap() = Some((file, used));
-        Some(file)
-    }
-
-    /// Writes the note if the use of the model with this hash may yet be taken back.
-    pub fn leave(&self, note: &Note, model: Digest) -> io::Result<()> {
-        let last_added = self.last_added.lock().unwrap().clone().filter(|(file, _)| *file == model);
-        last_added.map_or(Ok(()), |(file, used)| note.write(file, &used).map(drop))
     }
 
     fn earlier_use(&self, wanted: &UsedModel) -> io::Result<Option<UsedModel>> {
@@ -146,7 +92,7 @@ impl UsedModels {
 
     /// Records a use before its update leaves the site. Another study's agent may be doing the same at this moment, so
     /// this then asks [`Self::earlier_study`] again.
-    pub fn claim(&self, wanted: &UsedModel, file: Digest) -> io::Result<Option<Name>> {
+    pub fn claim(&self, wanted: &UsedModel) -> io::Result<Option<Name>> {
         if self.earlier_study(wanted)?.is_none() && !self.uses_of(wanted.values)?.contains(wanted) {
             match self.append(wanted) {
                 Err(error)
@@ -158,16 +104,10 @@ impl UsedModels {
                     warn!(%error, "the kit's folder cannot be written, so only the coordinator keeps other studies off this model")
                 }
                 Err(error) => return Err(error),
-                Ok(()) => *self.last_added.lock().unwrap() = Some((file, wanted.clone())),
+                Ok(()) => {}
             }
         }
         self.earlier_study(wanted)
-    }
-
-    /// Returns the line that frees a model, if the finding allows one.
-    pub fn settle(&self, finding: Finding) -> Option<UsedModel> {
-        let (file, used) = self.last_added.lock().unwrap().take()?;
-        (finding == Finding::Free(file)).then_some(UsedModel { is_freed: true, ..used })
     }
 
     /// A long study leaves thousands of lines, so only those about this model are read. One that a power cut has torn is
@@ -189,7 +129,7 @@ impl UsedModels {
     }
 
     /// The line goes in one write, and begins with its own line break in case the last one is torn.
-    pub fn append(&self, used: &UsedModel) -> io::Result<()> {
+    fn append(&self, used: &UsedModel) -> io::Result<()> {
         let mut file = wardround_identity::open_in_kit(&self.kit.join(FILE), File::options().append(true))?;
         let is_new = file.metadata()?.len() == 0;
         if is_new {
@@ -197,31 +137,5 @@ impl UsedModels {
         }
         file.write_all(format!("\n{}", serde_json::to_string(used)?).as_bytes())?;
         file.sync_data()
-    }
-}
-
-impl Note {
-    pub fn is_freed(&self) -> bool {
-        self.read().is_some_and(|(_, used)| used.is_freed)
-    }
-
-    /// Returns once no power cut could bring the note back.
-    pub fn remove(&self) -> io::Result<()> {
-        if !self.path.try_exists()? {
-            return Ok(());
-        }
-        fs::remove_file(&self.path)?;
-        File::open(self.path.with_file_name("."))?.sync_all()
-    }
-
-    fn read(&self) -> Option<(Digest, UsedModel)> {
-        let (file, used): (_, UsedModel) = serde_json::from_slice(&fs::read(&self.path).ok()?).ok()?;
-        (used.charter == self.charter).then_some((file, used))
-    }
-
-    fn write(&self, model: Digest, used: &UsedModel) -> io::Result<File> {
-        let mut file = wardround_identity::open_in_kit(&self.path, File::options().write(true))?;
-        file.set_len(0)?;
-        file.write_all(&serde_json::to_vec(&(model, used))?).map(|()| file)
     }
 }

@@ -24,7 +24,6 @@ use super::sites::{Failure, Report, Sites};
 use crate::commands::metrics::Row;
 use crate::commands::model::download;
 use crate::commands::status;
-use crate::plain_words::weight_cap::describe_lowered;
 use crate::pretrained::Original;
 
 pub struct Trial {
@@ -119,7 +118,7 @@ impl Trial {
             self.study,
             self.keep(last, folder, &model, &pretrained).await?
         );
-        let Status { coverage, weight_cap, best, .. } = self.final_status().await?;
+        let Status { coverage, best, .. } = self.final_status().await?;
         if let Some(best) = &best {
             let places = self.keep(best.version, folder, &best_model, &best_pretrained).await?;
             text += &format!("\nThe best is {best}. It is {places}");
@@ -136,10 +135,8 @@ impl Trial {
                 self.sites.numbers.len()
             );
         }
-        let never_counted = coverage.as_ref().and_then(Coverage::describe_never_counted);
-        let last_line = Vec::from_iter(weight_cap.map(describe_lowered).into_iter().chain(never_counted));
-        if !last_line.is_empty() {
-            text += &format!("\n{}", last_line.join(" "));
+        if let Some(never_counted) = coverage.as_ref().and_then(Coverage::describe_never_counted) {
+            text += &format!("\n{never_counted}");
         }
         let mut result = json!({
             "study": self.study,
@@ -147,7 +144,6 @@ impl Trial {
             "version": last,
             "model": model,
             "history": history,
-            "weight_cap": weight_cap,
             "never_counted": coverage.map(|coverage| coverage.never_counted).unwrap_or_default(),
         });
         if !self.failed.is_empty() {
@@ -233,17 +229,6 @@ impl Trial {
                         let context = if self.has_trainer_failed { " after a trainer failed" } else { "" };
                         eprintln!("{}: round {round} was aborted{context} ({reason})", self.study);
                         self.aborts += 1;
-                    }
-                    Event::CapLowered { weight_cap, .. } => {
-                        eprintln!("{}: {}", self.study, describe_lowered(weight_cap))
-                    }
-                    Event::CapRaised { weight_cap, .. } | Event::CapRestored { weight_cap, .. } => {
-                        match weight_cap {
-                            Some(cap) => {
-                                eprintln!("{}: the cap on weights is now {cap}", self.study)
-                            }
-                            None => eprintln!("{}: each site counts for its own samples again", self.study),
-                        }
                     }
                     Event::TargetReached { version } => {
                         // A real study waits here for its operator. In a trial all the sites are the user's own.

@@ -131,9 +131,6 @@ impl Study {
                 warn(&format!("the site was suspended until it answered the inquest into round {round}"));
             }
             Event::Convicted { site, .. } if site == me => warn(CONVICTED),
-            Event::RetryAllowed { waiver, .. } if waiver.body.sites.contains(me) => {
-                warn("the root allowed a repeated round that may expose this site's update");
-            }
             Event::Answered { site, .. } if site == me => self.inquests_answered += 1,
             Event::Accepted { round, site, .. } if site == me => {
                 self.round(*round, *at).outcome = Outcome::Accepted

@@ -16,7 +16,6 @@ use wardround_protocol::{ClusterStatus, Coverage, NodeStatus, PrivacySpent, Stag
 
 use self::waiting::Waiting;
 use crate::commands::{cluster, metrics};
-use crate::plain_words::weight_cap;
 use crate::session::{Session, StudySession, obvious_study};
 
 #[derive(clap::Args)]
@@ -198,7 +197,6 @@ fn describe(status: &Status) -> String {
                 .map(|it| format!("{it:.2} times the slowest sites' training; {}", status.time_spent)),
         ),
         ("left out", status.coverage.as_ref().and_then(Coverage::warning)),
-        ("weights", status.weight_cap.map(weight_cap::describe_lowered)),
         ("deleting", status.keep_rule_suspended.then(|| SUSPENDED_RULE.into())),
         ("others", (!others.is_empty()).then(|| others.join(", "))),
         ("cluster", Some(cluster(status))),
@@ -254,9 +252,8 @@ pub fn standstill(status: &Status) -> Option<String> {
         },
         _ if let Some(wait) = status.target_wait() => format!("paused, because {wait}"),
         _ if status.retry_blocked => match &status.retry_wait {
-            Some(wait) => format!("held by the retry rule. {wait}"),
-            None => "held by the retry rule, since a retry could expose a site; an operator can see for whom"
-                .into(),
+            Some(wait) => format!("held up. {wait}"),
+            None => "held up, since its next step could expose a site; an operator can see why".into(),
         },
         Stage::Ended if let Some(wait) = status.spoiled_wait() => format!("waiting for an operator. {wait}"),
         Stage::Ended if status.paused => {

@@ -1,14 +1,14 @@
-//! What the root signs for a study, on the offline machine: its charter, a restore, a waiver of the retry rule,
-//! or a lower cap on weights.
+//! What the root signs for a study, on the offline machine: its charter, going back to an earlier version, or
+//! going on after a restore from a backup.
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
-use wardround_identity::{Name, Root, Signed, Time};
+use anyhow::{Context, Result, bail, ensure};
+use wardround_identity::{Root, Signed, Time};
 use wardround_plan::ClipNorm;
 use wardround_program::files;
 use wardround_program::output::Output;
-use wardround_protocol::{CapPermit, Charter, Definition, Restoration, RetryWaiver};
+use wardround_protocol::{Charter, Definition, Restoration, RestoreWaiver};
 
 use super::series::Run;
 use crate::plain_words::weight_cap::TypicalSite;
@@ -40,41 +40,16 @@ pub struct WaiverArgs {
     charter: PathBuf,
     #[command(flatten)]
     run: Run,
-    /// The study's newest version. If that restored an earlier one, the waiver also covers the steps that are repeated
+    /// The study's newest version.
     #[arg(long, value_name = "N")]
     at_version: u64,
-    /// A site whose update may be exposed; repeat it for each
-    #[arg(long = "site", value_name = "NAME", required_unless_present_any = ["after_backup", "same_sites"])]
-    sites: Vec<Name>,
-    /// After `study restore`, let the same sites repeat their steps. That may show how their records have changed, but
-    /// each site's whole update stays protected. So other samples, or a step that clips an update, need a waiver with --site too
-    #[arg(long, conflicts_with_all = ["sites", "after_backup"])]
-    same_sites: bool,
-    /// Let a cluster that was restored from a backup go on, although it cannot know which sums were opened since.
     /// `wardround status` gives the number, which names that one restore
     #[arg(long, value_name = "NUMBER")]
-    after_backup: Option<u64>,
+    after_backup: u64,
     /// The folder made by `wardround alliance create`
     #[arg(long, value_name = "DIR")]
     root: PathBuf,
     /// The signed waiver
-    #[arg(long, value_name = "FILE")]
-    out: PathBuf,
-}
-
-#[derive(clap::Args)]
-pub struct CapArgs {
-    /// The study's charter, made by `wardround study sign`
-    charter: PathBuf,
-    #[command(flatten)]
-    run: Run,
-    /// The least cap on weights that the study may take
-    #[arg(long, default_value_t = 1, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
-    least: u32,
-    /// The folder made by `wardround alliance create`
-    #[arg(long, value_name = "DIR")]
-    root: PathBuf,
-    /// The signed permit
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
 }
@@ -137,7 +112,7 @@ pub fn samples(text: &str) -> Result<u64> {
     samples.context("give whole numbers above 0, with commas only between hospitals, as in 18250,4100,800")
 }
 
-/// A line on the cap that hospitals with these samples would call for.
+/// A line on hospitals with these samples. Fails if their weights are lopsided.
 fn describe_cap_for(Definition { charter, settings, .. }: &Definition, samples: &[u64]) -> Result<String> {
     ensure!(
         samples.is_empty() || samples.len() >= settings.quorum as usize,
@@ -151,25 +126,13 @@ fn describe_cap_for(Definition { charter, settings, .. }: &Definition, samples: 
         }
         _ => return Ok(String::new()),
     };
-    let Some(cap) = charter.needed_cap(None, weights) else {
-        return Ok(format!("{hospitals} A round with all of them keeps the cap on weights."));
-    };
-    ensure!(
-        charter.check_cap(cap, None).is_ok(),
-        "nothing was signed, because these hospitals need a cap of {cap} on weights; lower least_weight_cap to that"
-    );
-    Ok(format!("{hospitals} A round with all of these hospitals lowers the cap on weights to {cap}."))
-}
-
-pub fn cap(CapArgs { charter, run, least, root, out }: CapArgs, output: Output) -> Result<()> {
-    let charter = run.charter(&charter)?;
-    let permit = Root::load(&root)?.sign(CapPermit { study: charter.body.digest(), least_weight_cap: least });
-    files::write_json(&out, &permit)?;
-    let (name, out) = (&charter.body.name, out.display());
-    let text = format!(
-        "Signed that {name} may lower its cap on weights as far as {least}. Give {out} to the operator for `study allow-cap`."
-    );
-    output.print(&permit.body, text)
+    if let Some(cap) = charter.needed_cap(weights) {
+        bail!(
+            "nothing was signed, because the sum of these hospitals would show the update of the largest; set \
+             max_samples = {cap} or less, or keep the true weights with accepted_risks = [\"dominant_site\"]"
+        );
+    }
+    Ok(format!("{hospitals} None of them outweighs the rest."))
 }
 
 pub fn restore(args: RestoreArgs, output: Output) -> Result<()> {
@@ -186,54 +149,26 @@ pub fn restore(args: RestoreArgs, output: Output) -> Result<()> {
          read versions can subtract the two results. An operator who shortens the time box or revokes sites in between \
          can make that difference one hospital's update, almost exactly. Afterwards, have the auditor look for \
          `amended` and `revoked` lines on both sides of the restore.\n\n\
-         A study with fewer than three sites to spare also needs a waiver to repeat its steps: run `study sign-waiver` \
-         with `--at-version {version} --same-sites`, for `study restore --waiver`.\n\n\
          If you accept that, give {out} to the operator for `study restore`. If not, delete it."
     );
     output.print(&restoration.body, text)
 }
 
 pub fn waiver(args: WaiverArgs, output: Output) -> Result<()> {
-    let WaiverArgs { charter, run, at_version: version, sites, same_sites: _, after_backup, root, out } =
-        args;
+    let WaiverArgs { charter, run, at_version: version, after_backup, root, out } = args;
     let charter = run.charter(&charter)?;
-    let after_backup = after_backup.map(Time);
-    let waiver =
-        Root::load(&root)?.sign(RetryWaiver { study: charter.body.digest(), version, sites, after_backup });
+    let waiver = Root::load(&root)?.sign(RestoreWaiver {
+        study: charter.body.digest(),
+        version,
+        after_backup: Time(after_backup),
+    });
     files::write_json(&out, &waiver)?;
     let (name, out) = (&charter.body.name, out.display());
     let text = format!(
-        "Signed a waiver for version {version} of {name}.\n\nWhat you give up: {}\n\n\
-         If you accept that, give {out} to the operator for `study allow-retry`. If not, delete it.",
-        describe_waiver(&waiver.body)
+        "Signed a waiver for version {version} of {name}.\n\nWhat you give up: the cluster does not know which sums were \
+         opened after its backup. If a step is made again by other hospitals than the first time, anyone who kept the lost \
+         version can get one hospital's whole update. Have all hospitals online before the study goes on.\n\n\
+         If you accept that, give {out} to the operator for `study allow-retry`. If not, delete it."
     );
     output.print(&waiver.body, text)
-}
-
-fn describe_waiver(waiver: &RetryWaiver) -> String {
-    let mut risks = Vec::new();
-    if waiver.is_for_the_same_sites() {
-        risks.push(
-            "the same hospitals may repeat each step that a restore has undone, once. Anyone who can read versions can \
-             subtract the two results, and see how the hospitals' records have changed in between. No hospital's whole \
-             update is given up, so the study still waits if a site may count otherwise than the first time."
-                .to_owned(),
-        );
-    }
-    if !waiver.sites.is_empty() {
-        let sites = Vec::from_iter(waiver.sites.iter().map(Name::as_str)).join(", ");
-        risks.push(format!(
-            "the whole update of {sites} may be exposed, in the next step and in each that a restore has undone or cut short. The \
-             nodes can see it, and so can anyone who reads versions if the step was saved before."
-        ));
-    }
-    if waiver.after_backup.is_some() {
-        risks.push(
-            "the cluster does not know which sums were opened after its backup. If a step is made again by other \
-             hospitals than the first time, anyone who kept the lost version can get one hospital's whole update. Have \
-             all hospitals online before the study goes on."
-                .to_owned(),
-        );
-    }
-    risks.join(" Also, ")
 }

@@ -86,7 +86,6 @@ async fn archive_and_go_on(cluster: &mut Cluster, option: &str) {
     cluster.restore(1).await;
     assert!((1..=3).filter(|&id| files_on(cluster, id).contains(&archived[0])).count() >= 2);
     cluster.run("study resume --kit operator").await;
-    cluster.waive_as_asked().await;
     goes_on(cluster).await;
     has_taken_steps(cluster, &format!("--version {}", newest + 2), 2).await;
     log_verifies(cluster).await;

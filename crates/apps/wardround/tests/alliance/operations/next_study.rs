@@ -89,7 +89,7 @@ async fn a_studys_name_and_an_agents_state_folder_serve_one_study() {
     }
 }
 
-/// Two first steps whose sites differ by one give that site's update, and the retry rule sees only one study.
+/// Two first steps whose sites differ by one give that site's update.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn starting_a_study_from_a_model_that_was_trained_on_before_is_refused() {
     let (cluster, agents) = running_study().await;

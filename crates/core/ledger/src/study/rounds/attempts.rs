@@ -35,8 +35,6 @@ pub(crate) struct Attempts {
     misses: BTreeMap<Name, u32>,
     /// For each site, how many rounds were given up after a long wait for its upload.
     overruns: BTreeMap<Name, u32>,
-    /// Whether one of them was sealed with lopsided weights.
-    pub was_lopsided: bool,
     /// How many were repeated because a fixed bound would have clipped too many sites.
     pub held_by_bound: u32,
     pub(super) contested: Option<Contested>,
@@ -47,6 +45,11 @@ pub(crate) struct Attempts {
 impl Attempts {
     pub(super) fn begin_next_version(&mut self) {
         *self = Self { withheld: std::mem::take(&mut self.withheld), ..Self::default() };
+    }
+
+    /// Whether the last round failed only for its encoding, which the next will mend.
+    pub fn calls_for_a_repeat(&self) -> bool {
+        self.last_abort == Some(AbortReason::Recalibrate) && self.held_by_bound == 0
     }
 
     pub fn misses(&self, site: &Name) -> u32 {
@@ -85,24 +88,23 @@ impl Attempts {
     pub(super) fn note_abort(&mut self, ended: &Round, reason: AbortReason, lasted: Duration) {
         self.aborts += 1;
         self.last_abort = Some(reason);
-        self.was_lopsided |= reason == AbortReason::OneSiteOutweighs;
         self.withdrawals = ended.withdrawals.clone();
         self.note_misses(ended, reason);
         self.note_wait_in_vain(ended, reason, lasted);
     }
 
-    pub(super) fn forgive_all_but(&mut self, sites: &[Name]) {
-        self.misses.retain(|site, _| sites.contains(site));
-    }
-
     /// Notes an abort that a longer wait might have avoided, since only such a one lengthens the waits of the next attempt.
     fn note_wait_in_vain(&mut self, ended: &Round, reason: AbortReason, lasted: Duration) {
         let (accepted, quorum) = ended.count();
-        let could_have_finished = accepted + ended.owing().count() >= quorum;
-        self.short_of_uploads += u32::from(reason == AbortReason::TooFewUploads && could_have_finished);
+        let owing = ended.owing().count();
+        let could_have_finished = reason == AbortReason::TooFewUploads && accepted + owing >= quorum
+            || reason == AbortReason::OneSiteOutweighs && !ended.is_sealed() && owing > 0;
+        self.short_of_uploads += u32::from(could_have_finished);
 
-        let lacked_uploads =
-            matches!(reason, AbortReason::TooFewUploads | AbortReason::RetryRule | AbortReason::WindowRule);
+        let lacked_uploads = matches!(
+            reason,
+            AbortReason::TooFewUploads | AbortReason::WindowRule | AbortReason::OneSiteOutweighs
+        );
         let (time_box, (boxes, least)) =
             (Duration::from_millis(ended.invitation.expected_training_ms), LONG_WAIT);
         // A round that has its quorum is given up without the least wait.
@@ -117,17 +119,14 @@ impl Attempts {
     fn note_misses(&mut self, ended: &Round, reason: AbortReason) {
         let culprits: Vec<_> = match reason {
             // Such a round is given up at once, before the other sites have had their time.
-            AbortReason::RetryRule | AbortReason::WindowRule if !ended.withdrawn.is_empty() => {
-                ended.withdrawn.iter().collect()
-            }
+            AbortReason::WindowRule if !ended.withdrawn.is_empty() => ended.withdrawn.iter().collect(),
             AbortReason::TooFewKeys
             | AbortReason::TooFewDeals
             | AbortReason::TooFewUploads
-            | AbortReason::RetryRule
+            | AbortReason::OneSiteOutweighs
             | AbortReason::WindowRule => ended.defaulters().collect(),
             AbortReason::TooFewConfirmations | AbortReason::TooFewShares => ended.failed_holders(),
             AbortReason::BadShares
-            | AbortReason::OneSiteOutweighs
             | AbortReason::TooFewMoved
             | AbortReason::BatchLost
             | AbortReason::SharesLost

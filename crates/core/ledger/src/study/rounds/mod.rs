@@ -168,11 +168,6 @@ impl Rounds {
         self.attempts.begin_next_version();
     }
 
-    /// Forgets the misses of every other site.
-    pub fn forgive_all_but(&mut self, sites: &[Name]) {
-        self.attempts.forgive_all_but(sites);
-    }
-
     /// The open round is to be repeated, because a fixed bound would have clipped too many sites.
     pub fn note_held_by_bound(&mut self) {
         self.attempts.held_by_bound += 1;

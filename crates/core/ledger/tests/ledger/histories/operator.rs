@@ -12,15 +12,14 @@ use wardround_identity::{Membership, Time};
 use wardround_ledger::{Backup, Command, Decision, Ledger, Outcome};
 use wardround_model::{Decay, Metrics, Schedule};
 use wardround_protocol::{
-    BACKUP_LEASE, BestRule, CapObstacle, CapPermit, Charter, Graph, Mode, Operation, RetryWait, RetryWaiver,
-    Risk, RoundLimits, Settings, Steering,
+    BACKUP_LEASE, BestRule, Charter, Graph, Mode, Operation, RestoreWaiver, RetryWait, Risk, RoundLimits,
+    Settings, Steering,
 };
 
 use super::History;
 use super::promises::{Promise, Promises};
 use crate::choosing::loss;
 use crate::deletion::{begin_backup, retain};
-use crate::retries::wait;
 use crate::rig::*;
 
 const ROUNDS: usize = 24;
@@ -38,6 +37,7 @@ const ACTS: &[(Act, u32)] = &[
     (History::keep_fewer, 3),
     (History::pause, 1),
     (History::stop, 1),
+    (|it| _ = it.rig.steer(Steering::StopAfterRound), 1),
     (|it| it.stop_and_keep_the_last(1), 1),
     (History::back_up, 4),
     (History::follow_a_backup, 2),
@@ -48,7 +48,6 @@ const ACTS: &[(Act, u32)] = &[
     (History::let_time_pass, 1),
     (|it| _ = it.rig.steer(Steering::Resume), 1),
     (|it| _ = it.rig.steer(Steering::AbortRound { round: it.rig.round() }), 1),
-    (|it| _ = it.rig.steer(Steering::AllowRetry(it.rig.waiver(&[]))), 1),
     (|it| it.rig.ledger = Ledger::from_snapshot(&it.rig.snapshot()).unwrap(), 2),
 ];
 
@@ -66,8 +65,6 @@ struct Moment {
     promises: Promises,
     eras: Vec<usize>,
     idle: BTreeSet<usize>,
-    waived: BTreeSet<(usize, usize)>,
-    sums: BTreeMap<usize, Vec<Vec<(f64, f64)>>>,
 }
 
 pub fn traced_seed() -> Option<u64> {
@@ -108,13 +105,7 @@ impl History {
         history.stop_and_keep_the_last(seed % 2);
         (0..12).for_each(|_| history.act());
         history.verify_the_log();
-        let mut promises = history.promises.lock().unwrap();
-        if let Some(leak) =
-            history.leak.as_ref().filter(|_| !history.study().charter.body.accepts(Risk::DominantSite))
-        {
-            promises.require(Promise::NoSiteIsIsolated, false, || leak.clone());
-        }
-        promises.broken.clone()
+        history.promises.lock().unwrap().broken.clone()
     }
 
     /// Returns `None` if the round is over afterwards.
@@ -246,16 +237,7 @@ impl History {
         let (id, backup) = (begin_backup(&mut self.rig), Backup::of(&self.rig.ledger));
         self.promises.lock().unwrap().note_backup(id, &backup.given_up(self.study()), self.rig.now);
         let (lines, promises) = (self.rig.lines.clone(), self.promises.lock().unwrap().clone());
-        let moment = Moment {
-            id,
-            backup,
-            lines,
-            promises,
-            eras: self.eras.clone(),
-            idle: self.idle.clone(),
-            sums: self.sums.clone(),
-            waived: self.waived.clone(),
-        };
+        let moment = Moment { id, backup, lines, promises, eras: self.eras.clone(), idle: self.idle.clone() };
         self.operator().backups.push(moment);
     }
 
@@ -273,7 +255,6 @@ impl History {
         });
     }
 
-    /// The attacker forgets the later sums, since the root's waiver gives up the protection against those.
     fn restore_the_cluster(&mut self) {
         let Some(moment) = self.some_backup() else { return };
         self.verify_the_log();
@@ -282,7 +263,7 @@ impl History {
         let (ledger, lines) = moment.backup.restore(&rig.authority);
         self.promises.lock().unwrap().go_on_from(moment.promises, &ledger, &lines);
         (rig.ledger, rig.lines) = (ledger, [moment.lines, lines].concat());
-        (self.eras, self.sums, self.waived) = (moment.eras, moment.sums, moment.waived);
+        self.eras = moment.eras;
         (self.idle, self.has_switched) = (moment.idle, true);
         rig.now = rig.now + Duration::from_secs(1);
         rig.apply(Command::Found { format, replicas: [0, 1, 2].into(), aggregators: [].into() });
@@ -297,8 +278,9 @@ impl History {
     }
 
     fn waive_after_the_backup(&mut self, restored_at: Time) {
-        let waiver = RetryWaiver { after_backup: Some(restored_at), ..self.rig.waiver(&[]).body };
-        self.rig.steer(Steering::AllowRetry(root().sign(waiver)));
+        let waiver =
+            RestoreWaiver { study: self.rig.study(), version: self.rig.version(), after_backup: restored_at };
+        self.rig.steer(Steering::WaiveRestore(root().sign(waiver)));
         self.eras.resize(self.study().versions().len(), *self.eras.last().unwrap());
     }
 
@@ -316,15 +298,6 @@ impl History {
         if let Some(RetryWait::WaiverAfterBackup { restored_at }) = wait(&self.rig, 0..u32::MAX) {
             self.waive_after_the_backup(restored_at);
         }
-        let weights = Vec::from_iter(self.weights.iter().copied().map(Some));
-        let wait = self.study().cap_wait(self.rig.ledger.roster(), self.rig.now, |_| true, &weights);
-        if wait.is_some() || self.is_calm {
-            let permit = CapPermit { study: self.rig.study(), least_weight_cap: 1 };
-            self.rig.steer(Steering::AllowCap(root().sign(permit)));
-        }
-        if let Some(CapObstacle::SumOpened { sites, .. }) = wait.map(|it| it.obstacle) {
-            self.waive(&Vec::from_iter((0..weights.len()).filter(|&site| sites.contains(&name(site)))));
-        }
     }
 
     fn demand_progress(&mut self) {
@@ -334,17 +307,22 @@ impl History {
         self.is_calm = true;
         let goes_on = (0..CALM_ROUNDS).any(|_| {
             self.end_the_waits();
-            self.sign_what_status_asks_for(self.weights.len());
             let decision = Leader::new(0..self.weights.len()).within(Duration::from_secs(600), &self.rig);
             matches!(decision, Some((_, Decision::Invite(_)))) && self.play_a_round().is_some()
         });
         let movers = (0..self.sites_left()).filter(|site| !self.idle.contains(site)).count();
+        let weights = self.weights[..self.sites_left()].iter().copied();
+        let is_lopsided = self.study().charter.body.is_lopsided(weights)
+            || self
+                .study()
+                .aborts()
+                .is_some_and(|it| it.last_reason == wardround_protocol::AbortReason::OneSiteOutweighs);
         let seen = || format!("{:?} and {:?}", self.study().aborts(), wait(&self.rig, 0..u32::MAX));
-        self.promises.lock().unwrap().require(Promise::GoesOn, goes_on || movers < 3, seen);
+        self.promises.lock().unwrap().require(Promise::GoesOn, goes_on || movers < 3 || is_lopsided, seen);
     }
 
     fn verify_the_log(&mut self) {
-        let flaw = crate::gate::flaw_in_the_log(&mut self.rig);
+        let flaw = flaw_in_the_log(&mut self.rig);
         if traced_seed().is_some() {
             self.rig.lines.iter().for_each(|line| println!("{}", line.trim_end()));
         }
@@ -368,7 +346,6 @@ fn draw_terms(charter: &mut Charter, sites: usize, rng: &mut StdRng) {
     charter
         .accepted_risks
         .extend([Risk::ChangingSites, Risk::DominantSite].iter().filter(|_| rng.random_ratio(1, 6)));
-    charter.least_weight_cap = *[Some(1), Some(1), Some(1_000), None].choose(rng).unwrap();
     charter.shown_sites.extend(rng.random_ratio(1, 4).then(|| name(0)).filter(|_| charter.least_quorum > 3));
     charter.blur.extend(rng.random_ratio(1, 4).then(|| "*".into()));
     charter.members.sites = rng.random::<bool>().then(|| (0..sites).map(name).collect());

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use wardround_fixtures::CurrentStudy;
-use wardround_identity::{Digest, Name, Time};
+use wardround_identity::{Digest, Time};
 use wardround_ledger::{Command, Decision, Entry, Ledger, Study};
 use wardround_plan::{ClipNorm, Clipping};
 use wardround_protocol::numbering::step_of;
@@ -25,13 +25,10 @@ pub enum Promise {
     /// A study that is given all that it asks for saves a version.
     GoesOn,
     LogVerifies,
-    NoSiteIsIsolated,
     /// Once a sum has clipped an outlier, every sum on that model has its bound.
     ClippedAlike,
     /// Only a step from the first model may lack a bound on outliers.
     Bounded,
-    /// With named sums, a version has the sites of the one before, unless a waiver names those that differ.
-    SameSites,
     /// The best version is the one with the best figure among those that are kept and were not given up.
     Best,
     KeepsWhatTheRuleKeeps,
@@ -62,8 +59,6 @@ pub struct Promises {
 struct Version {
     hash: Digest,
     era: usize,
-    /// The sites of the step that made it.
-    sites: Option<BTreeSet<Name>>,
     has_met_a_target: bool,
     is_deleted: bool,
 }
@@ -72,9 +67,6 @@ struct Version {
 struct Era {
     /// That of a sum which has clipped an outlier.
     clipping: Option<Clipping>,
-    /// The sites of the last step that was saved from it.
-    sites: Option<BTreeSet<Name>>,
-    waived: BTreeSet<Name>,
 }
 
 #[derive(Clone, Default)]
@@ -188,11 +180,8 @@ impl Promises {
                     seen,
                 );
                 self.last_saved = *version;
-                let counted = BTreeSet::from_iter(sites.iter().cloned());
-                let are_the_same = self.note_sites(newest, counted.clone());
-                let made = Version { hash: *hash, era: era + 1, sites: Some(counted), ..Version::default() };
+                let made = Version { hash: *hash, era: era + 1, ..Version::default() };
                 self.versions.insert(*version, made);
-                self.require(Promise::SameSites, are_the_same || !study.charter.body.keeps_its_sites(), seen);
                 self.ranking.note_training_round(newest, metrics, sites, study);
             }
             Event::Scored { version, sites, metrics, .. } => {
@@ -208,10 +197,6 @@ impl Promises {
                 self.course.lacks_a_waiver = false;
             }
             Event::Alliance(AllianceEvent::ClusterRestored) => self.course.lacks_a_waiver = true,
-            Event::RetryAllowed { waiver, .. } => {
-                self.eras.entry(era).or_default();
-                self.eras.range_mut(era..).for_each(|(_, it)| it.waived.extend(waiver.body.sites.clone()));
-            }
             Event::TargetReached { version } => {
                 self.versions.get_mut(version).unwrap().has_met_a_target = true
             }
@@ -289,19 +274,8 @@ impl Promises {
         let Version { hash, era, .. } = self.versions[&from];
         let has_bytes = self.keeping.files.contains(&hash);
         self.require(Promise::VersionsHaveBytes, has_bytes, || format!("version {to} copies {from}"));
-        let sites = self.versions[&from].sites.clone();
-        self.versions.insert(to, Version { hash, era, sites, ..Version::default() });
+        self.versions.insert(to, Version { hash, era, ..Version::default() });
         self.keeping.end_the_rule_of_a_finished_study();
-    }
-
-    /// Takes the sites of a saved step, and returns whether they are those that a study with named sums must keep to.
-    fn note_sites(&mut self, base: u64, sites: BTreeSet<Name>) -> bool {
-        let base = &self.versions[&base];
-        let own = self.eras.entry(base.era).or_default();
-        let before = base.sites.clone().or(own.sites.take());
-        let waived = std::mem::take(&mut own.waived);
-        own.sites = Some(sites.clone());
-        before.is_none_or(|before| (&before ^ &sites).is_subset(&waived))
     }
 
     /// Looks at the round whose sum the leader has just asked to open.
@@ -314,9 +288,8 @@ impl Promises {
         let era = self.eras.entry(number).or_default();
         let before = std::mem::replace(&mut era.clipping, has_clipped.then_some(now));
         let is_alike = before.is_none_or(|it| (it.bound, it.median) == (now.bound, now.median));
-        let (is_waived, seen) =
-            (era.waived.len() >= 3, || format!("{:?} has {now:?} after {before:?}", study.cursor()));
-        self.require(Promise::ClippedAlike, is_alike || is_waived, seen);
+        let seen = || format!("{:?} has {now:?} after {before:?}", study.cursor());
+        self.require(Promise::ClippedAlike, is_alike, seen);
         self.require(
             Promise::Bounded,
             number == 0 || now.bound.is_some() || study.charter.body.limits.clip_norm != ClipNorm::Outliers,

@@ -4,7 +4,6 @@ use wardround_fixtures::CurrentStudy;
 use wardround_protocol::{Operation, Stage};
 
 use super::{Draws, FAULTS, Site, World, search};
-use crate::retries::restore;
 use crate::rig::*;
 
 #[derive(Clone, Copy)]
@@ -30,7 +29,7 @@ fn thousands_of_histories() {
     });
 }
 
-/// Three of five sites are in the spoiled sum. Every other set that the retry rule allows needs the fourth and the fifth.
+/// Three of five sites are in the spoiled sum.
 #[test]
 fn a_study_that_a_silent_spoiler_and_failing_sites_hold_up_names_the_spoiler() {
     let mut world = World::new(5, 5, 3);

@@ -21,7 +21,7 @@ impl Rig {
     pub fn opening(&self) -> Decision {
         let forecast = self.ledger.study().unwrap().forecast().clone();
 
-        Decision::OpenSum { forecast, idle_sites: 0, clipped: wardround_plan::ClippedSites::Nobody }
+        Decision::OpenSum { forecast, idle_sites: 0 }
     }
 
     /// A decision to repeat the round after this pass, whatever the size reports say.
@@ -207,7 +207,7 @@ impl Rig {
             return Err(decision);
         }
         // The replicas may have kept the sum closed.
-        self.ledger.round().map(|_| ()).ok_or(Decision::Abort(AbortReason::RetryRule))
+        self.ledger.round().map(|_| ()).ok_or(Decision::Abort(AbortReason::OneSiteOutweighs))
     }
 
     /// Plays the rest of a round whose sum is opened, and returns the decision that ended it.

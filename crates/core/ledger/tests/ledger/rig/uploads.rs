@@ -31,7 +31,7 @@ impl Rig {
         let values =
             Vec::from_iter(tensors.flat_map(|(tensor, scale)| vec![update * scale; tensor.elements()]));
         let trained = Trained { update: &Update::from_flat(model.layout(), &values), base: model };
-        let weight = context.capped(own.member.dealing.body.weight);
+        let weight = own.member.dealing.body.weight;
         let named = self.ledger.study().unwrap().charter.body.terms(self.model.layout()).sums;
         let sums = Vec::from_iter(named.iter().filter(|_| !context.is_scoring).map(|sum| vec![0.0; sum.len]));
         let contribution = Contribution { trained, sums: &sums, weight, seed: site as u32 };

@@ -42,7 +42,6 @@ impl OldCharter {
             least_quorum: old.least_quorum,
             colluders: old.colluders,
             max_weight: old.max_weight,
-            least_weight_cap: old.least_weight_cap,
             limits: old.limits,
             precision: old.precision,
             max_rounds: old.max_rounds,

@@ -40,7 +40,7 @@ impl Round {
         require(matches, Misbehaviour::WrongCohort)?;
         distinct(cohort.members.iter().map(|member| &member.membership))?;
         check_members(turn.peers, context, &cohort.members)?;
-        require(cohort.weights(context.weight_cap) == context.weights, Misbehaviour::WrongWeights)?;
+        require(cohort.weights() == context.weights, Misbehaviour::WrongWeights)?;
         require(Cohort::arrange(cohort.members.to_vec()) == **cohort, Misbehaviour::ChosenOrder)?;
         let shares = unpack(turn, &holding, holder_index)?;
         self.cohort =

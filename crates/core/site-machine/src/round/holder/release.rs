@@ -37,7 +37,7 @@ impl Round {
         if pass == Pass::Updates {
             let counted = cohort.members().iter().zip(seal.counted()).filter(|(_, counted)| **counted);
             let weights = counted.map(|(member, _)| member.dealing.body.weight);
-            let is_lopsided = self.invited.charter().is_lopsided(cohort.context().weight_cap, weights);
+            let is_lopsided = self.invited.charter().is_lopsided(weights);
             require(!is_lopsided, Misbehaviour::LopsidedSum)?;
         }
         let message = match pass {

@@ -48,16 +48,6 @@ impl Files {
         self.returns.iter().rev().fold(version, original)
     }
 
-    /// How many steps lead from the first model to this version. A repeated step gives a version with as many as the first time.
-    pub fn steps_to(&self, version: u64) -> u64 {
-        let follow = |(version, steps): (u64, u64), back: &Return| match version.checked_sub(back.version) {
-            Some(since) => (back.from_version, steps.saturating_add(since)),
-            None => (version, steps),
-        };
-        let (version, steps) = self.returns.iter().rev().fold((version, 0), follow);
-        steps.saturating_add(version)
-    }
-
     pub fn read(&self, number: u64) -> io::Result<Model> {
         let model = Model::parse(self.disk.read(&file_name(number))?).or(Err(self.damaged(number)))?;
         let header: Value = serde_json::from_slice(&split(&model).0[size_of::<u64>()..])?;
@@ -174,13 +164,6 @@ mod tests {
         assert_eq!(ancestors(6), [1, 5, 6]);
         assert_eq!(ancestors(8), [1, 5, 8]);
         assert_eq!(ancestors(10), [1, 2, 3, 10]);
-    }
-
-    #[test]
-    fn the_steps_to_a_version_are_those_that_no_return_has_undone() {
-        let folder = tempfile::tempdir().unwrap();
-        let files = Files::new(Disk::open(&folder).unwrap(), returns());
-        assert_eq!([0, 3, 4, 6, 8, 10].map(|version| files.steps_to(version)), [0, 3, 1, 3, 3, 4]);
     }
 
     #[test]

@@ -48,14 +48,13 @@ pub async fn train(
     let (version, is_scoring, averaged) = (task.version, task.is_scoring, task.model.layout().clone());
     let (files, terms) = (Files::new(disk.clone(), returns), charter.tensors.clone());
     let stored = files.clone();
-    let (model, other_tensors) = blocking(move || load(&stored, whole, version)).await.map_err(failure)?;
+    let model = blocking(move || load(&stored, whole, version)).await.map_err(failure)?;
     let local = model.clone().only(|tensor| terms.kind_of(tensor) == TensorKind::Local);
     let model = terms.unfrozen(model);
     let unfrozen = model.layout().clone();
 
     let names = local.layout().tensors().iter().map(|tensor| tensor.name.clone()).collect();
     let mut trained = train(Task { model, local: names, ..task }).await?;
-    trained.other_tensors = other_tensors.filter(|_| local.layout().parameters() > 0);
     let change = terms.take_local(&unfrozen, &mut trained.update);
     if is_scoring || local.layout().parameters() == 0 {
         return Ok(trained);
@@ -73,8 +72,8 @@ pub async fn train(
     Ok(trained)
 }
 
-/// The model with this site's local tensors for `version`, and how many steps had led to them if they are those of another.
-fn load(files: &Files, whole: Base, version: u64) -> io::Result<(Base, Option<u64>)> {
+/// The model with this site's local tensors for `version`.
+fn load(files: &Files, whole: Base, version: u64) -> io::Result<Base> {
     let numbers = files.numbers()?;
     let number = files.serving(version, &numbers);
     let has_gone_back = numbers.last() > number.as_ref();
@@ -87,9 +86,8 @@ fn load(files: &Files, whole: Base, version: u64) -> io::Result<(Base, Option<u6
             "the state folder has no local tensors of this version, so training starts from {instead}"
         );
     }
-    let others = are_others.then(|| files.steps_to(number.unwrap_or(0)));
-    let Some(number) = number else { return Ok((whole, others)) };
-    Ok((whole.with_tensors_of(&files.read(number)?).ok_or_else(|| files.damaged(number))?, others))
+    let Some(number) = number else { return Ok(whole) };
+    whole.with_tensors_of(&files.read(number)?).ok_or_else(|| files.damaged(number))
 }
 
 /// The local tensors after training. A trainer that does not send their `exact` bytes has sent their `change`.
