@@ -829,6 +829,7 @@ components:
         paused: {type: boolean}
         aborts: {oneOf: [{$ref: "#/components/schemas/Aborts"}, {type: "null"}]}
         coverage: {oneOf: [{$ref: "#/components/schemas/Coverage"}, {type: "null"}]}
+        lack_local_tensors: {description: "The sites that withdraw for want of their local tensors", type: array, items: {$ref: "#/components/schemas/Name"}}
         encoding: {$ref: "#/components/schemas/EncodingStatus"}
         target_reached_by: {$ref: "#/components/schemas/MaybeCount"}
         best:

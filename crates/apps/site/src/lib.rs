@@ -16,8 +16,8 @@ mod workers;
 
 pub use agent::{
     ACCUSATION, Agent, RECEIPTS_FILE, SpendingHold, Stopped, Storage, accept_restore, charter_served_by,
-    check_state_owner, erase_round_secrets, has_trained_for, has_worked_for, is_state_folder, memory_on,
-    receipts_before_restores, stored_memory,
+    check_state_owner, erase_round_secrets, give_up_local_tensors, has_served, has_trained_for,
+    has_worked_for, is_state_folder, lacks_local_tensors, memory_on, receipts_before_restores, stored_memory,
 };
 pub use wardround_client::failover::{Link, ModelPieces, UploadPieces};
 pub use wardround_site_machine as machine;

@@ -13,8 +13,9 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Approval, Name, open_in_kit};
-use wardround_site::{has_trained_for, has_worked_for, is_state_folder};
+use wardround_identity::{Approval, Kit, Name, open_in_kit};
+use wardround_protocol::Origin;
+use wardround_site::{has_served, has_trained_for, has_worked_for, is_state_folder};
 
 #[derive(PartialEq, Serialize, Deserialize)]
 pub struct StateFolder {
@@ -74,6 +75,14 @@ pub fn all_on_disk(kit: &Path) -> io::Result<BTreeSet<PathBuf>> {
     let runs_of_series = Vec::from_iter(beside.iter().flat_map(|folder| folders_in(folder)));
     listed.extend(beside.into_iter().chain(runs_of_series).filter(|folder| is_state_folder(folder)));
     Ok(listed)
+}
+
+/// Finds the folders that have served an earlier study, among the kit's and those in `state`.
+pub fn finder(kit: PathBuf, site: Kit, state: PathBuf) -> impl Fn(&Origin) -> Vec<PathBuf> {
+    move |origin| {
+        let folders = all_on_disk(&kit).unwrap_or_default().into_iter().chain(folders_in(&state));
+        folders.filter(|folder| has_served(folder, &site, origin.charter)).collect()
+    }
 }
 
 /// Lists a folder, unless it is the last that is listed for its study. One that is new under an old name gets a second line.

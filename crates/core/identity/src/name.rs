@@ -15,7 +15,7 @@ pub struct Name(Arc<str>);
 pub struct BadName;
 
 impl Name {
-    const MAX_LENGTH: usize = 64;
+    pub const MAX_LENGTH: usize = 64;
 
     pub fn as_str(&self) -> &str {
         &self.0

@@ -155,8 +155,13 @@ impl Base {
         Ok(self.entries()?.0.get(METADATA).is_some_and(|entries| entries.get(key).is_some()))
     }
 
+    /// This entry of the file's metadata.
+    pub fn metadata(&self, key: &str) -> Result<Option<String>, BaseError> {
+        Ok(self.entries()?.0.get(METADATA).and_then(|entries| Some(entries.get(key)?.as_str()?.into())))
+    }
+
     /// The same file with this entry in its metadata.
-    pub(crate) fn with_metadata(&self, key: &str, value: String) -> Result<Self, BaseError> {
+    pub fn with_metadata(&self, key: &str, value: String) -> Result<Self, BaseError> {
         let (mut header, data_start) = self.entries()?;
         header.entry(METADATA.into()).or_default()[key] = value.into();
         splice(&header, [(self.file().clone(), data_start..self.file().size())])

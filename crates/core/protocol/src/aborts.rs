@@ -98,5 +98,6 @@ fn why_withdrawn(cause: WithdrawalCause) -> &'static str {
              the tensor. Sign a study with blur = [\"*\"], or else with accepted_risks = [\"few_values\"]"
         }
         WithdrawalCause::NoSamples => "because the trainer declared no samples",
+        WithdrawalCause::LocalTensorsMissing => "for want of its local tensors",
     }
 }

@@ -11,7 +11,7 @@ use wardround_secagg::{
     Secret, Share, ShareKey,
 };
 
-use crate::{Charter, Version};
+use crate::{Charter, Origin, Return, Version};
 
 /// One round of one study. Each study numbers its rounds from 1, so a number alone names no round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -44,6 +44,9 @@ pub struct Invitation {
     pub contested_tensor: Option<u32>,
     /// Each time that the study went back, oldest first. A site's local tensors go back with it.
     pub returns: Vec<Return>,
+    /// The version of another study that this one starts from, then the one that that study started from, and so on.
+    /// It is empty unless the sites carry their local tensors over.
+    pub local_from: Vec<Origin>,
     /// Sites send only their evaluation of `base`, and no version is saved. The charter must allow that.
     pub is_scoring: bool,
 }
@@ -61,13 +64,6 @@ impl Invitation {
         }
         era.saturating_add(version)
     }
-}
-
-/// A version that is a copy of an earlier one. It undoes the training between the two.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Return {
-    pub version: u64,
-    pub from_version: u64,
 }
 
 /// A site's answer to an invitation: the fresh key to which shares may be encrypted.
@@ -241,6 +237,8 @@ pub enum WithdrawalCause {
     FewValues,
     /// The trainer declared no samples, so the site would only have padded the quorum.
     NoSamples,
+    /// The site lacks the local tensors that go with the version.
+    LocalTensorsMissing,
 }
 
 impl WithdrawalCause {

@@ -8,8 +8,8 @@ use wardround_identity::{Digest, Name, Signature, Signed, codec};
 use wardround_secagg::{ByRingIndex, Delivery, ShareKey};
 
 use crate::{
-    Charter, Cohort, Committee, Context, Endorsement, Invitation, Keys, PendingQuestions, Placement, Seal,
-    SiteTimes, TrainingKept, Version,
+    Charter, Cohort, Committee, Context, Endorsement, Invitation, KeptVersions, Keys, PendingQuestions,
+    Placement, Seal, SiteTimes, TrainingKept, Version,
 };
 
 /// How far a site has heard of its study. Cursors only grow, so a node that lags has nothing to say rather than something old.
@@ -129,16 +129,6 @@ pub struct SiteEvents {
     pub model: Option<Enclosed>,
     /// It comes with an invitation, if the study has local tensors.
     pub kept_versions: Option<KeptVersions>,
-}
-
-/// The versions whose local tensors a site may need again.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct KeptVersions {
-    /// It is `None` as long as no version has been deleted.
-    pub only: Option<Vec<u64>>,
-    /// The deleted versions that a backup has listed.
-    pub in_backups: Vec<u64>,
-    pub best: Option<u64>,
 }
 
 /// The way to an invitation's base version. The site checks it against that version's hash, as it does a download.

@@ -56,6 +56,9 @@ pub struct Status {
     /// Whose records and training the saved versions hold, or `None` before the first version. It names sites, so only
     /// operators and auditors are told.
     pub coverage: Option<Coverage>,
+    /// The sites that withdraw because they lack their local tensors. Only operators and auditors are told.
+    #[serde(default)]
+    pub lack_local_tensors: Vec<Name>,
     /// The study's time over the training of each version's slowest counted site, and where that time went.
     pub stretch: Option<f64>,
     #[serde(default)]
@@ -117,6 +120,17 @@ impl Status {
     /// What to tell the operator, if no round starts because of the online sites' weights.
     pub fn weights_wait(&self) -> Option<String> {
         self.cap_wait.as_ref().filter(|_| self.stage == Stage::Ended).map(CapWait::to_string)
+    }
+
+    /// What to tell the operator, if sites sit rounds out because they lack their local tensors.
+    pub fn local_tensors_wait(&self) -> Option<String> {
+        let sites = Vec::from_iter(self.lack_local_tensors.iter().map(Name::as_str)).join(", ");
+        (!sites.is_empty() && !self.finished).then(|| {
+            format!(
+                "local tensors are missing at {sites}. Such a site sits every round out until its hospital puts them \
+                 back, or gives them up with `wardround enrol accept-loss`. Its agent's log names the file"
+            )
+        })
     }
 
     /// What to tell the operator, if the study is paused at its target.

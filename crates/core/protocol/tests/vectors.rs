@@ -69,6 +69,7 @@ fn vectors() -> BTreeMap<&'static str, String> {
         scores_last: false,
         read_from: None,
         accepted_risks: Default::default(),
+        local_from: None,
         members: Default::default(),
         series: None,
     });
@@ -89,6 +90,7 @@ fn vectors() -> BTreeMap<&'static str, String> {
         expected_training_ms: 600_000,
         trainer_settings: r#"{"steps":20}"#.into(),
         contested_tensor: None,
+        local_from: Vec::new(),
         returns: Vec::new(),
         is_scoring: false,
     };

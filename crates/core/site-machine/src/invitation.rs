@@ -24,6 +24,7 @@ pub(super) fn check(round: u64, invitation: Invitation, root: &PublicKey) -> Res
     charter.check_shown_sites().map_err(Misbehaviour::UnsoundDisclosure)?;
     let may_score = charter.scores_last && charter.privacy.is_none();
     require(may_score || !invitation.is_scoring, Misbehaviour::UnsignedScoring)?;
+    require(charter.names_origins(&invitation.local_from), Misbehaviour::UnsignedLocalTensors)?;
     let (told_ms, least_ms) = (invitation.expected_training_ms, charter.least_training_ms);
     require(told_ms >= least_ms, Misbehaviour::TrainingBelowCharter { told_ms, least_ms })?;
     let most_ms = charter.longest_extension(Duration::from_millis(told_ms)).as_millis() as u64;

@@ -20,6 +20,8 @@ pub enum Misbehaviour {
     TooManyVersions { max: u64 },
     #[error("it asked for a scoring round, which the charter does not have")]
     UnsignedScoring,
+    #[error("it named other studies than the charter does as the source of the local tensors")]
+    UnsignedLocalTensors,
     #[error("the charter's terms for showing single hospitals' figures are unsound: {0}")]
     UnsoundDisclosure(wardround_protocol::BadShownSites),
     #[error("the round's quorum of {quorum} is below the charter's least, {least}")]

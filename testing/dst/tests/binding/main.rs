@@ -53,6 +53,10 @@ const HARMLESS: &[&str] = &[
     ".kept_versions.in_backups[]",
     ".kept_versions.only",
     ".kept_versions.only[]",
+    // This can only make the agent withdraw.
+    ".kept_versions.last_counted",
+    ".kept_versions.last_counted.study",
+    ".kept_versions.last_counted.version",
     // These only send the agent to another node, and have it offer its next share key early.
     ".leader",
     ".stepped_aside",

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use wardround_fixtures::{CurrentStudy, zeros};
-use wardround_model::{Trained, Update};
+use wardround_model::{DType, Model, Tensor, Trained, Update};
 use wardround_protocol::{
     Charter, Enclosed, KeepUp, KeptVersions, Placement, Restoration, SiteEvent, SiteEvents, Stage, Steering,
+    StudyVersion,
 };
 use wardround_secagg::Secrets;
 use wardround_site::machine::{Effect, Input, TrainJob};
@@ -70,6 +71,18 @@ impl Recording {
         gone_back.flips = 1;
         gone_back.save(2);
 
+        // Only a study that carries local tensors over names their origin.
+        let local = format!("{STUDY}local = ['own']\ntied = {{}}\naccepted_risks = ['same_model']\n");
+        let zeros = |name, len| (Tensor::new(name, [len], DType::F32), vec![0; 4 * len]);
+        let personal = Model::from_tensors([zeros("own", 1), zeros("w", ELEMENTS)]).unwrap();
+        let mut heir = Alliance::with_model(5, &local, personal.clone());
+        let study = heir.study();
+        heir.steer(Steering::Restore(root.sign(Restoration { study, from_version: 0, version: 1 })));
+        heir.steer(Steering::Pause { at_version: 1 });
+        heir.go_on_in("heir", &format!("{local}local_from = {{ study = 's', version = 1 }}\n"), &personal);
+        heir.flips = 1;
+        heir.save(1);
+
         // Only a study with noise has a rotation. Its noise is zero here, so that a replay draws the same.
         const PRIVACY: &str =
             "[privacy]\nunit = 'hospital'\nepsilon = 1e4\ndelta = 1e-6\nclip = 0.1\nuploads = 5\n";
@@ -77,7 +90,7 @@ impl Recording {
         noised.hospitals.iter_mut().for_each(|site| site.sample = |_| 0);
         noised.flips = 1;
         noised.save(1);
-        [alliance, with_median, gone_back, noised].into_iter().flat_map(Self::of).collect()
+        [alliance, with_median, gone_back, heir, noised].into_iter().flat_map(Self::of).collect()
     }
 
     fn of(alliance: Alliance) -> Vec<Self> {
@@ -92,8 +105,13 @@ impl Recording {
             // A node lists these only to a site whose own study has not been started.
             first.other_studies.push(("stroke".parse().unwrap(), Default::default()));
             first.charter = vec![1, 2];
-            first.kept_versions =
-                Some(KeptVersions { only: Some(vec![1, 2]), in_backups: vec![0], best: Some(1) });
+            let last_counted = Some(StudyVersion { study: "stroke".parse().unwrap(), version: 1 });
+            first.kept_versions = Some(KeptVersions {
+                only: Some(vec![1, 2]),
+                in_backups: vec![0],
+                best: Some(1),
+                last_counted,
+            });
             let bytes = vec![1, 2].into();
             first.model = Some(if number % 2 == 0 {
                 Enclosed::CompactStep(bytes)

@@ -51,13 +51,15 @@ pub async fn check_first(call: &Call, files: &Files, charter: &Charter, model: M
 }
 
 /// The versions of other studies that have this model's values in another file, so that the ledger can keep their figures
-/// apart too. A study whose models cannot be read is passed over, and holds up no evaluation.
+/// apart too, and find the local tensors that go with it. A study whose models cannot be read is passed over, and holds up no evaluation.
 async fn same_values(call: &Call, files: &Files, charter: &Charter, ours: &ModelFile) -> Vec<Digest> {
     let has_figures = |it: &Charter| it.privacy.is_none() && !it.accepts(Risk::SameModel);
     let studies = Vec::from_iter(
         (call.log.ledger().studies().iter())
             .filter(|study| {
-                has_figures(charter) && has_figures(&study.charter.body) && !study.versions().is_erased()
+                let other = &study.charter.body;
+                let matters = has_figures(charter) && has_figures(other) || !other.tensors.local.is_empty();
+                matters && !study.versions().is_erased()
             })
             .filter_map(|study| Some((study.name().clone(), *latest_kept(study.versions()).first()?))),
     );

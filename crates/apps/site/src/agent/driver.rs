@@ -36,6 +36,7 @@ use super::stopped::Stopped;
 use super::store::MemoryFile;
 use super::terms_log::TermsLog;
 use super::training::Training;
+use super::training::local::EarlierFolders;
 use super::training::uplink::Uplink;
 use super::training::used_models::UsedModels;
 use super::under_way::UnderWay;
@@ -83,6 +84,7 @@ pub(super) struct Records {
     pub used_models: Option<UsedModels>,
     /// The state folder, for the model and its local tensors.
     pub space: Space,
+    pub earlier_folders: EarlierFolders,
 }
 
 /// A reply to an inquest is about one row, and gets the threads of an upload with this many values.
@@ -113,7 +115,8 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         trainer: T,
         blur_secret: Zeroizing<[u8; 32]>,
     ) -> Self {
-        let Records { store, kept_upload, receipts, evidence, spending, used_models, space } = records;
+        let Records { store, kept_upload, receipts, evidence, spending, used_models, space, earlier_folders } =
+            records;
         let uplink = Uplink::default();
         Self {
             hold: nodes.timing.delayed_answer(),
@@ -132,6 +135,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
                 uplink.clone(),
                 spending.clone(),
                 space,
+                earlier_folders,
                 used_models,
                 blur_secret,
             ))),

@@ -31,6 +31,7 @@ fn settings(invitation: &Invitation) -> [(&'static str, String); 3] {
         charter: _,
         base: _,
         contested_tensor: _,
+        local_from: _,
         returns: _,
         is_scoring: _,
         extension_ms: _,

@@ -8,7 +8,7 @@ use wardround_disk::Disk;
 use wardround_identity::{Admission, EnrolmentRequest, Kit, Name, NodeAddress, PublicKey, RequestFile};
 use wardround_program::files;
 use wardround_program::output::Output;
-use wardround_site::is_state_folder;
+use wardround_site::{give_up_local_tensors, is_state_folder};
 
 use crate::commands::alliance::read_rotation;
 
@@ -47,6 +47,15 @@ pub enum Command {
         #[arg(long, value_name = "DIR")]
         state: PathBuf,
     },
+    /// Let a site go on without the local tensors that it has lost
+    ///
+    /// It then trains from the newest older ones that it has, or from the first model's values. That covers only the loss
+    /// which the agent's log reports, and takes effect in the next round. The agent may keep running.
+    AcceptLoss {
+        /// The study's state folder, as the agent's log gives it
+        #[arg(long, value_name = "DIR")]
+        state: PathBuf,
+    },
     /// Have a kit of any role refuse every node whose cluster key is older than this rotation's
     ///
     /// A kit learns of a new key by itself, from the first true node that it reaches. This is for a kit that might
@@ -62,6 +71,7 @@ pub enum Command {
 pub fn run(command: Command, output: Output) -> Result<()> {
     match command {
         Command::AcceptRestore { state } => accept_restore(&state, output),
+        Command::AcceptLoss { state } => accept_loss(&state, output),
         Command::AcceptRotation { rotation, kit } => accept_rotation(&rotation, &kit, output),
         Command::Request { kit, name, out } => {
             let request = EnrolmentRequest::create(&kit, name)?;
@@ -95,6 +105,20 @@ fn accept_restore(state: &Path, output: Output) -> Result<()> {
         receipts.display()
     );
     output.print(json!({ "evidence": evidence, "receipts": receipts }), text)
+}
+
+fn accept_loss(state: &Path, output: Output) -> Result<()> {
+    let has_given_up =
+        give_up_local_tensors(state).with_context(|| format!("cannot use {}", state.display()))?;
+    ensure!(
+        has_given_up,
+        "the agent has found no local tensors missing in {}, so nothing was given up. It looks when it is invited to a \
+         round, and its log then gives this command with the study's own folder",
+        state.display()
+    );
+    let text = "The missing local tensors are given up. From its next round on, the site trains from older ones, or from \
+                the first model's.";
+    output.print(json!({ "state": state }), text)
 }
 
 fn accept_rotation(path: &Path, dir: &Path, output: Output) -> Result<()> {

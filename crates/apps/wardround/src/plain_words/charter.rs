@@ -6,7 +6,7 @@ use std::time::Duration;
 use wardround_identity::{Digest, Name};
 use wardround_model::{Disclosure, MetricTerms, TensorTerms, UpdateLimits};
 use wardround_plan::ClipNorm;
-use wardround_protocol::{Charter, Hyperparameters, Members, Risk, RoundLimits, Series};
+use wardround_protocol::{Charter, Hyperparameters, LocalFrom, Members, Risk, RoundLimits, Series};
 
 use super::{choosing, privacy, sums};
 
@@ -42,6 +42,7 @@ pub fn describe(charter: &Charter) -> String {
         shown_sites: _,
         disclosure,
         accepted_risks,
+        local_from,
         read_from: _,
     } = charter;
     let risks = String::from_iter(
@@ -144,7 +145,8 @@ pub fn describe(charter: &Charter) -> String {
         digest = charter.digest(),
         choosing = choosing::describe(charter),
         sums = sums::describe(charter),
-        tensors = describe_tensors(tensors, *fixed_part),
+        tensors = describe_tensors(tensors, *fixed_part)
+            + &local_from.as_ref().map(describe_local_from).unwrap_or_default(),
     )
 }
 
@@ -238,6 +240,19 @@ fn describe_metrics(
          - {hidden} The node that unmasks still sees these, and could pass them on.\n\
          - {counts}"
     )
+}
+
+fn describe_local_from(local_from: &LocalFrom) -> String {
+    match local_from {
+        LocalFrom::Unstated => String::new(),
+        LocalFrom::FirstModel => "- No local tensors are carried over from an earlier study.\n".into(),
+        LocalFrom::Studies { studies, version } => format!(
+            "- Each hospital's trainer begins with the local tensors that the hospital trained in {}, for {}. So keep that \
+             study's state folder.\n",
+            Vec::from_iter(studies.iter().map(Name::as_str)).join(", or before that in "),
+            version.map_or("the version that the first model is".into(), |it| format!("version {it}")),
+        ),
+    }
 }
 
 /// Whole lines, or nothing if every tensor is averaged.

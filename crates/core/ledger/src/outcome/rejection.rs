@@ -29,6 +29,8 @@ pub enum Rejection {
         "a study called {0} has been started before; give the new one a name of its own, and sign it again"
     )]
     NameTaken(Name),
+    #[error("the study was not started, because {0}")]
+    LocalTensors(String),
     #[error(
         "the study has finished; to have it go on, amend it with a file that changes some setting and leaves it \
          rounds to do, or else sign and start another"

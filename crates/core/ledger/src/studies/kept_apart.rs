@@ -109,7 +109,7 @@ impl Studies {
     }
 
     /// Whether this model has the values of the first one of the charter with this digest.
-    fn is_first_model(&self, model: Digest, charter: &Charter, digest: Digest) -> bool {
+    pub(super) fn is_first_model(&self, model: Digest, charter: &Charter, digest: Digest) -> bool {
         model == charter.first_model || self.comparisons.began_with_values_of(digest, model)
     }
 }

@@ -3,6 +3,7 @@
 pub(crate) mod comparisons;
 pub(crate) mod figures_apart;
 pub(crate) mod kept_apart;
+mod local_from;
 
 use std::collections::{BTreeMap, BTreeSet};
 

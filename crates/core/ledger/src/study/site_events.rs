@@ -39,7 +39,7 @@ impl Study {
         let voided = round.is_some() && cursor.voidings > after.voidings;
         let is_invited = matches!(events.first(), Some(SiteEvent::Invited(_)));
         let kept_versions =
-            (is_invited && !self.charter.body.tensors.local.is_empty()).then(|| self.kept_versions());
+            (is_invited && !self.charter.body.tensors.local.is_empty()).then(|| self.kept_versions(site));
         (finished || is_asked || ends_a_round || voided || !events.is_empty()).then_some(SiteEvents {
             cursor,
             events,
@@ -50,7 +50,7 @@ impl Study {
         })
     }
 
-    fn kept_versions(&self) -> KeptVersions {
+    fn kept_versions(&self, site: &Name) -> KeptVersions {
         let numbers = self.versions.iter().map(|version| version.number);
         let (in_backups, kept): (Vec<_>, Vec<_>) = numbers
             .filter(|&it| self.versions.can_come_back(it))
@@ -59,6 +59,12 @@ impl Study {
             only: (kept.len() < self.versions.len()).then_some(kept),
             in_backups,
             best: self.best().map(|best| best.version),
+            last_counted: self.local_tensors.last_counted(
+                site,
+                self.name(),
+                &self.versions,
+                self.newest().number,
+            ),
         }
     }
 

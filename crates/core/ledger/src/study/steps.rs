@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use wardround_identity::{Digest, Name};
 use wardround_model::Metrics;
 use wardround_plan::RepeatCause;
-use wardround_protocol::{AbortReason, Event, Invitation, Refusal, SiteMessage, Stage};
+use wardround_protocol::{AbortReason, Event, Invitation, Refusal, SiteMessage, Stage, WithdrawalCause};
 
 use super::Study;
 use crate::alliance::audit::Audit;
@@ -28,11 +28,16 @@ impl Study {
         {
             return Ok(Outcome::NotKept);
         }
-
-        match self.rounds.open_mut().filter(|round| round.number() == message.round()) {
-            Some(round) => round.hear(&site, message, shares, shared.roster, shared.audit),
-            None => Ok(Outcome::NoOp),
+        let lacks_tensors =
+            matches!(&message, SiteMessage::Withdraw(it) if it.cause == WithdrawalCause::LocalTensorsMissing);
+        let outcome = match self.rounds.open_mut().filter(|round| round.number() == message.round()) {
+            Some(round) => round.hear(&site, message, shares, shared.roster, shared.audit)?,
+            None => Outcome::NoOp,
+        };
+        if lacks_tensors && outcome == Outcome::Done {
+            self.local_tensors.note_lacking(sender);
         }
+        Ok(outcome)
     }
 
     pub(crate) fn take_batch(&mut self, batch: Batch, shared: &mut Shared) -> Outcome {
@@ -223,6 +228,7 @@ impl Study {
             trainer_settings: self.settings().trainer_settings.clone(),
             contested_tensor: self.rounds.contested_tensor(round),
             returns: self.versions.returns().to_vec(),
+            local_from: self.local_tensors.origins().to_vec(),
             is_scoring: self.is_scoring(),
         }
     }
@@ -272,6 +278,9 @@ impl Study {
             epsilon_spent: self.privacy_spent().map(|spent| spent.epsilon_spent),
         });
         self.versions.add(new.version, new.optimizer_state, new.compact_step, kept);
+        if !self.charter.body.tensors.local.is_empty() {
+            self.local_tensors.note_saved(&sites, &self.versions);
+        }
         self.calibration.note_saved(&new);
         self.calibration.go_on_with(self.opened_sums.note_saved(new.forecast));
         self.note_figures(Evaluation { version: parent.number, metrics: new.metrics, sites: &sites }, audit);
@@ -296,6 +305,7 @@ impl Study {
         let sites = self.round().and_then(Round::unmaskable_sites);
         let Some(sites) = sites.filter(|_| self.is_scoring()) else { return Outcome::NoOp };
         self.rounds.end_in_success(&sites, shared);
+        self.local_tensors.note_found(&sites);
         let (round, version) = (self.rounds.last(), self.newest().number);
         shared.audit.record(Event::Scored { round, version, sites: sites.clone(), metrics: metrics.clone() });
         let evaluation = Evaluation { version, metrics, sites: &sites };

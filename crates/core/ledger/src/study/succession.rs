@@ -9,6 +9,7 @@ use crate::alliance::audit::Audit;
 
 use crate::study::calibration::Calibration;
 use crate::study::course::Course;
+use crate::study::local_tensors::LocalTensors;
 use crate::study::rounds::Rounds;
 use crate::study::scores::Scores;
 use crate::{Suspicions, Versions, format::import};
@@ -21,6 +22,7 @@ impl Study {
             rounds: Rounds::import(&old),
             calibration: Calibration::import(&old),
             scores: Scores::import(&old),
+            local_tensors: LocalTensors::import(&old),
             suspicions: Suspicions::import(old.implicated),
             opened_sums: old.opened_sums.into(),
             digest: old.charter.body.digest(),

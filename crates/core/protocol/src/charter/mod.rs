@@ -92,6 +92,8 @@ pub struct Charter {
     pub shown_sites: BTreeSet<Name>,
     /// What the alliance allows although it can expose a hospital's update.
     pub accepted_risks: BTreeSet<Risk>,
+    /// Which local tensors the sites begin with. It is `None` in a charter of an earlier release.
+    pub local_from: Option<crate::LocalFrom>,
     /// The charter of an earlier release that these terms were read from. Ask [`Self::as_old`], which also checks that
     /// no term has been changed since.
     #[serde(skip)]
@@ -99,6 +101,12 @@ pub struct Charter {
 }
 
 impl Charter {
+    /// Whether these are the studies whose local tensors the charter lets its trainers have.
+    pub fn names_origins(&self, origins: &[crate::Origin]) -> bool {
+        let signed = self.local_from.as_ref().map_or(&[][..], crate::LocalFrom::studies);
+        origins.iter().map(|origin| &origin.study).eq(signed)
+    }
+
     /// What the root signed, if it did so with an earlier release. The terms that were added since then have
     /// values that nobody signed.
     ///

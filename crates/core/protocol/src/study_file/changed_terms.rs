@@ -43,6 +43,7 @@ impl StudyFile {
             model_bytes: _,
             layout: _,
             fixed_part: _,
+            local_from: _,
             // `Settings::check` holds the settings to this, and to the rest of `hyperparameters`.
             least_quorum: _,
             // The file has no keys for these.
@@ -89,7 +90,8 @@ impl StudyFile {
 
     /// This file, with its first model prepared as it was for this charter. Release 0.2.0 noted no running statistics in
     /// the model's header, and its charters look like those of 0.3.0, so only the signed hash tells them apart.
-    pub fn as_read_for(self, signed: &Charter) -> Result<Self, StudyFileError> {
+    pub fn as_read_for(mut self, signed: &Charter) -> Result<Self, StudyFileError> {
+        self.is_from_before_local_from = signed.local_from.is_none();
         if !signed.is_v1() {
             return Ok(self);
         }
@@ -102,7 +104,7 @@ impl StudyFile {
         match self.first_model() {
             Err(StudyFileError::Unreadable { error, .. }) if error.kind() == ErrorKind::NotFound => Ok(false),
             model => {
-                let (tensors, model) = self.tensor_terms(model?)?;
+                let (tensors, model) = self.tensor_terms(self.local_from(model?)?.1)?;
                 Ok(self.hashes(&tensors, &model)?[1] != signed)
             }
         }

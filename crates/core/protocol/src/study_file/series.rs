@@ -33,8 +33,10 @@ impl StudyFile {
             {
                 return Err(StudyFileError::RunsShareAModel(earlier, run));
             }
-            let Charter { first_model, layout, fixed_part, model_bytes, .. } = definition.charter;
-            if (layout, model_bytes) != (first.charter.layout, first.charter.model_bytes) {
+            let Charter { first_model, layout, fixed_part, model_bytes, local_from, .. } = definition.charter;
+            if (layout, model_bytes) != (first.charter.layout, first.charter.model_bytes)
+                || local_from != first.charter.local_from
+            {
                 return Err(StudyFileError::UnlikeRun(run));
             }
             first_models.push(FirstModel { hash: first_model, fixed_part });

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use wardround_identity::Name;
 use wardround_model::{BadSums, Base, BaseError, ModelError, Tensor, TensorTerms, is_pooled};
 use wardround_privacy::Unit;
 
@@ -33,6 +34,18 @@ pub enum BadTensors {
          and epsilon would be untrue; freeze those tensors, or use unit = \"hospital\""
     )]
     LocalWithPatientUnit,
+    #[error(
+        "the first model is a version of {study}, whose hospitals each trained their own copy of some tensors. The file has \
+         only the first values of those. To have each hospital use its own, add local = {local:?}. To begin with the file's \
+         values, add local_from = false"
+    )]
+    LocalLeftOut { study: Name, local: Vec<String> },
+    #[error("the first model does not say which study made it; name that, as in local_from = \"sepsis\"")]
+    LocalFromWhich,
+    #[error(
+        "`wardround.local` in the first model's metadata is damaged; fetch the file again with `wardround model get`"
+    )]
+    LocalNote,
     #[error(
         "in running_variances, `{0}` is not the name of a vector without negative values in the first model; \
          correct it or remove it"

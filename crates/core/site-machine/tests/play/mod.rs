@@ -118,6 +118,7 @@ impl Play {
             scores_last: false,
             read_from: None,
             accepted_risks: Default::default(),
+            local_from: None,
             members: Default::default(),
             series: None,
         });
@@ -131,6 +132,7 @@ impl Play {
             extension_ms: 0,
             trainer_settings,
             contested_tensor: None,
+            local_from: Vec::new(),
             returns: Vec::new(),
             is_scoring: false,
         };

@@ -40,6 +40,7 @@ impl Monitor {
                 (wait.heaviest, wait.needed_cap) = (None, None);
             }
             status.site_wait.iter_mut().for_each(|wait| wait.sites.clear());
+            status.lack_local_tensors.clear();
             status.spoiled.iter_mut().for_each(|spoiled| spoiled.sites.clear());
         }
         for study in self.log.ledger().studies().of_member(member) {
@@ -92,6 +93,7 @@ impl Monitor {
             coverage: study.and_then(|study| {
                 study.coverage(ledger.roster(), self.log.now(), is_online, self.training_kept(study.digest))
             }),
+            lack_local_tensors: study.map(Study::sites_lacking_local_tensors).unwrap_or_default(),
             stretch: study.and_then(|study| study.time_spent().stretch()),
             time_spent: study.map(Study::time_spent).unwrap_or_default(),
             cap_wait: study

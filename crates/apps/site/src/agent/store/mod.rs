@@ -68,6 +68,12 @@ pub fn charter_served_by(folder: &Path) -> Option<Digest> {
     newest(std::fs::read(folder.join(FILE)).ok()?).map(|it| it.owner.study)
 }
 
+/// Whether this site's agent for this charter has kept its state in the folder.
+pub fn has_served(folder: &Path, kit: &Kit, study: Digest) -> bool {
+    let owner = Owner { root: kit.root, site: kit.name(), study };
+    std::fs::read(folder.join(FILE)).ok().and_then(newest).is_some_and(|saved| saved.owner == owner)
+}
+
 /// Fails if an agent of this kit and charter would refuse the folder as another's.
 pub fn check_state_owner(folder: &Path, kit: &Kit, study: Digest) -> Result<(), Stopped> {
     let owner = Owner { root: kit.root, site: kit.name(), study };

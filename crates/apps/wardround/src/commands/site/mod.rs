@@ -107,6 +107,7 @@ pub async fn run(Args { kit: kit_dir, state, study, longest_poll, monitor, train
             .with_policy(policy)
             .only_in_series(series.cloned())
             .with_record_of_models()
+            .with_earlier_folders(state_folders::finder(kit_dir.clone(), kit.clone(), state.clone()))
             .with_longest_hold(longest_poll);
         let work = async {
             if !has_budget {

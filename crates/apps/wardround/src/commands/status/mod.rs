@@ -179,6 +179,7 @@ fn describe(status: &Status) -> String {
         ("now", status.study.is_some().then(|| activity(status))),
         ("spoiled", status.spoiled.as_ref().map(ToString::to_string)),
         ("aborts", status.aborts.as_ref().filter(|_| !status.finished).map(ToString::to_string)),
+        ("lost", status.local_tensors_wait()),
         ("model", quality(status)),
         ("metrics", named_metrics(status)),
         ("by site", own_figures(status)),

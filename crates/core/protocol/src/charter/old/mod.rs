@@ -59,6 +59,7 @@ impl OldCharter {
             disclosure: old.disclosure,
             shown_sites: old.shown_sites,
             accepted_risks: old.accepted_risks,
+            local_from: None,
             read_from: Some(Arc::new(self.clone())),
         }
     }

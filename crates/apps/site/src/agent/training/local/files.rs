@@ -1,6 +1,7 @@
 //! The files of a site's local tensors, which exist nowhere else.
 //!
-//! `local-N.safetensors` holds those that go with version N: the result of training on version N - 1. A file stays for as long
+//! `local-N.safetensors` holds those that go with version N: the result of training on version N - 1, or for
+//! version 0 a copy of an earlier study's. A file stays for as long
 //! as the study or a backup has a version that it serves, since the study may go back to that version, or choose it as its best.
 //! Other files stay while they are small, since a restored cluster does not know of the backups after its own.
 
@@ -11,7 +12,7 @@ use serde_json::Value;
 use tracing::warn;
 use wardround_disk::Disk;
 use wardround_model::{Model, with_default_metadata};
-use wardround_protocol::{KeptVersions, Return};
+use wardround_protocol::{KeptVersions, Return, descends_from};
 
 #[derive(Clone)]
 pub struct Files {
@@ -41,13 +42,6 @@ impl Files {
         numbers.range(..=version).rfind(|&&number| descends_from(version, number, &self.returns)).copied()
     }
 
-    /// The version that a round made, if this one is a copy of it, and otherwise this one.
-    pub fn trained_as(&self, version: u64) -> u64 {
-        let original =
-            |version, back: &Return| if back.version == version { back.from_version } else { version };
-        self.returns.iter().rev().fold(version, original)
-    }
-
     pub fn read(&self, number: u64) -> io::Result<Model> {
         let model = Model::parse(self.disk.read(&file_name(number))?).or(Err(self.damaged(number)))?;
         let header: Value = serde_json::from_slice(&split(&model).0[size_of::<u64>()..])?;
@@ -65,13 +59,13 @@ impl Files {
     }
 
     /// Removes older files until they leave as much room as they take. Those that no backup or kept version needs go first,
-    /// and then those that only a backup needs. Those for `version` and for the best version always stay.
+    /// and then those that only a backup needs. Those for `version`, version 0 and the best always stay.
     pub fn make_room(&self, version: u64, kept: &KeptVersions) -> io::Result<()> {
         let numbers = self.numbers()?;
         let serving = |versions: &[u64]| {
             BTreeSet::from_iter(versions.iter().filter_map(|&version| self.serving(version, &numbers)))
         };
-        let needed = serving(&[version, kept.best.unwrap_or(version)]);
+        let needed = serving(&[0, version, kept.best.unwrap_or(version)]);
         // A list that lacks the task's version is from an earlier round.
         let wanted = kept.only.as_deref().filter(|only| only.contains(&version)).map(serving);
         let (is_wanted, for_backups) =
@@ -106,20 +100,10 @@ impl Files {
     pub fn damaged(&self, number: u64) -> io::Error {
         let path = self.disk.path().join(file_name(number));
         io::Error::other(format!(
-            "{} is damaged; put back a copy, or delete it to go on from earlier values",
+            "{} is damaged, or is for another model; put back a copy, or else delete it",
             path.display()
         ))
     }
-}
-
-/// Whether `version` is, or was trained from, the version that the file with this `number` was made for.
-fn descends_from(mut version: u64, number: u64, returns: &[Return]) -> bool {
-    for back in returns.iter().rev() {
-        if (number..=version).contains(&back.version) {
-            version = back.from_version;
-        }
-    }
-    number <= version
 }
 
 /// A file's header and its data.
@@ -134,7 +118,7 @@ fn checksum(model: &Model) -> String {
     hasher.finalize().to_string()
 }
 
-fn file_name(number: u64) -> String {
+pub fn file_name(number: u64) -> String {
     format!("local-{number}.safetensors")
 }
 
@@ -153,17 +137,6 @@ mod tests {
             ["a", "b"].map(|name| (Tensor::new(name, [2], DType::U8), [name.as_bytes()[0], 7])),
         )
         .unwrap()
-    }
-
-    #[test]
-    fn a_version_descends_from_no_training_that_a_return_has_undone() {
-        let ancestors =
-            |version| Vec::from_iter((1..12).filter(|&it| descends_from(version, it, &returns())));
-        assert_eq!(ancestors(3), [1, 2, 3]);
-        assert_eq!(ancestors(4), [1]);
-        assert_eq!(ancestors(6), [1, 5, 6]);
-        assert_eq!(ancestors(8), [1, 5, 8]);
-        assert_eq!(ancestors(10), [1, 2, 3, 10]);
     }
 
     #[test]
@@ -194,7 +167,7 @@ mod tests {
             for &number in &all {
                 files.disk.open_or_create(&file_name(number)).unwrap().set_len(file_bytes).unwrap();
             }
-            files.make_room(11, &KeptVersions { only, best: Some(6), in_backups: Vec::new() }).unwrap();
+            files.make_room(11, &KeptVersions { only, best: Some(6), ..KeptVersions::default() }).unwrap();
             files.numbers().unwrap()
         };
         assert_eq!(left(MOST_SURPLUS_BYTES, None), all);
@@ -238,7 +211,10 @@ mod tests {
         for version in 0..100 {
             let in_backups = (2..version).step_by(10).collect();
             files
-                .make_room(version, &KeptVersions { only: Some(vec![1, version]), in_backups, best: None })
+                .make_room(
+                    version,
+                    &KeptVersions { only: Some(vec![1, version]), in_backups, ..KeptVersions::default() },
+                )
                 .unwrap();
             files.write(version + 1, &tensors()).unwrap();
         }
