@@ -27,6 +27,13 @@ WORK = {"work: read the records", "work: save a checkpoint", "work: use a worker
 UNPRIVILEGED = ["setpriv", "--bounding-set=-sys_admin,-sys_ptrace"] if os.geteuid() == 0 else []
 
 
+def set_policy(alliance: Alliance, rules: str) -> None:
+    """A hospital without rules has no file."""
+    (file := alliance.folder / "a/policy.toml").write_text(rules)
+    if not rules:
+        file.unlink()
+
+
 def pry(alliance: Alliance, policy: str, under: list[str]) -> dict[str, bool]:
     """Which of its attempts a prying trainer at site a succeeds in, during a real round."""
     folder = alliance.folder
@@ -35,7 +42,7 @@ def pry(alliance: Alliance, policy: str, under: list[str]) -> dict[str, bool]:
     alliance.start_study(rounds=1)
     for line in ("approve charter.json --kit a", "budget --epsilon 1 --kit a"):
         alliance.run(line)
-    (folder / "a/policy.toml").write_text(policy)
+    set_policy(alliance, policy)
     (folder / "records.csv").write_text("")
     for name in ("work", "other.state"):
         (folder / name).mkdir()
@@ -99,7 +106,7 @@ def test_doctor_and_the_agent_say_plainly_when_the_kernel_cannot_confine(allianc
         ('[trainer]\nconfinement = "required"\n', "policy requires confinement"),
         (NO_NETWORK, "denies the trainer the network, and this system cannot"),
     ]:
-        (alliance.folder / "a/policy.toml").write_text(policy)
+        set_policy(alliance, policy)
         assert finding()["level"] == "problem" and words in finding()["found"]
         agent = alliance.attempt("site --kit a --state a.state -- touch started", under=old)
         assert agent.returncode == 1 and words in agent.stderr

@@ -155,6 +155,15 @@ def test_it_runs_as_it_is_declared_to(frameworks_python, model, option, rates):
     assert notes() == rates
 
 
+def test_a_task_that_scores_an_earlier_version_does_not_move_a_schedule(frameworks_python, model):
+    with site(loop("rate = 8", "rate /= 2; note(rate)"), frameworks_python, "--launch-once") as agent:
+        play(agent, model, versions=(0, 1))
+        agent.give(model, version=0, scoring=True)
+        assert not agent.update().any()
+        play(agent, model, versions=[2])
+    assert notes() == [4, 2, 1]
+
+
 def test_a_loop_that_sets_its_variables_before_it_reads_them_is_not_refused(frameworks_python, model):
     before = "rate, total, index, log = 0.1, 0, 0, open('log', 'w')"
     inside = """rate = 1 - model.current_round / model.total_rounds; total = 0
@@ -273,7 +282,7 @@ def test_kept_state_moves_on_once_for_each_version(frameworks_python, model):
         for version, scoring, steps in (
             (0, False, 1),
             (0, False, 1),
-            (1, True, 2),
+            (0, True, 0),
             (1, False, 2),
             (2, False, 3),
         ):

@@ -87,6 +87,41 @@ def test_rules_under_another_name_stop_the_approval_and_the_agent(alliance):
         assert run.returncode == 1 and "policy.toml.txt" in run.stdout + run.stderr
 
 
+def test_a_typed_file_that_is_empty_or_only_looks_right_is_refused_with_its_cause(alliance):
+    alliance.admit("a")
+    alliance.write_study()
+    alliance.run("study sign study.toml --root root --out charter.json")
+    for text, cause in [
+        ("", "sets no rule"),
+        ("# Our rules\n[trainer]\n", "sets no rule"),
+        ("least_quorum\N{NO-BREAK SPACE}= 3", "a no-break space"),
+    ]:
+        set_policy(alliance, "a", text)
+        assert cause in complaint(alliance, "approve charter.json --kit a")
+    for file, line in (
+        ("study.toml", "study sign study.toml --root root --out b"),
+        ("a/cluster.toml", "doctor --kit a"),
+    ):
+        path = alliance.folder / file
+        path.write_text(path.read_text().replace(" =", "\N{NO-BREAK SPACE}=", 1))
+        run = alliance.attempt(line)
+        assert "a no-break space" in run.stdout + run.stderr and "Point --kit" not in run.stdout
+
+
+def test_a_region_that_is_spelt_in_two_ways_is_refused(alliance):
+    def admit(site: str, region: str):
+        alliance.run(f"enrol request --kit {site} --name {site} --out {site}.request")
+        return alliance.attempt(
+            f"alliance admit {site}.request --root root --region {region} --out {site}.in"
+        )
+
+    assert admit("a", "north-east").returncode == 0
+    for region in "North-East", "north_east", "north-east.":
+        assert "another site's is `north-east`" in admit("b", region).stderr
+    assert "full stop" in admit("b", "south.").stderr
+    assert admit("b", "north-east").returncode == 0
+
+
 def test_a_study_may_have_the_word_policy_in_its_name(alliance):
     alliance.admit("a")
     alliance.write_study(name="sepsis-policy")

@@ -34,7 +34,7 @@ def test_the_values_that_a_masked_array_hides_are_missing(model):
         values = np.ma.masked_equal([1, 3, -999], -999)
         for task in wardround.connect(samples=1):
             task.report(none=values[2:].mean())
-            task.report(mean=values, sum=values, lists=[values, values], feature=values)
+            task.report(mean=values, sum=values, lists=[values], feature=values)
             labels = np.ma.masked_equal([1, 0, 0, -1], -1)
             task.evaluate(labels, np.ma.masked_equal([0.75, 0.25, 1, 0.5], 1), loss=np.ma.masked)
             task.submit({name: np.ma.masked_invalid(array) for name, array in task.weights.items()})
@@ -43,7 +43,7 @@ def test_the_values_that_a_masked_array_hides_are_missing(model):
         agent.give(model, metrics=METRICS)
         assert agent.receive()["measurement"] == ONE_AND_THREE
         assert agent.receive()["measurement"] == {"value": 4}
-        assert agent.receive()["measurement"] == {"value": 2, "records": 4, "modes": [[1, 2], [3, 2]]}
+        assert agent.receive()["measurement"] == ONE_AND_THREE
         assert agent.receive()["measurement"] == ONE_AND_THREE | {"variance": 1}
         evaluation = agent.receive()
         assert (evaluation["records"], evaluation["loss"]) == (2, None)

@@ -48,7 +48,7 @@ class ClientAPI(InProcessClientAPI):  # type: ignore[misc]
         self._task: Task | None = None
         self._study: str | None = None
         self._received: FLModel | None = None
-        self._first_step = 0
+        self._first_step, self._last_version = 0, -1
 
     def run_script(self, is_first: bool) -> bool:
         """Runs the script in `sys.argv`, and returns whether the study goes on."""
@@ -117,7 +117,7 @@ class ClientAPI(InProcessClientAPI):  # type: ignore[misc]
         self._report(task, model.metrics)
         # As in FLARE, a script may leave out the tensors that it does not train.
         task.submit(weights, partial=True)
-        self._has_sent = True
+        self._has_sent, self._last_version = True, task.version
         self._task = self._received = None
 
     def system_info(self) -> dict[str, Any]:
@@ -179,7 +179,7 @@ class ClientAPI(InProcessClientAPI):  # type: ignore[misc]
         """Asks for a task, if this run of the script is to have another."""
         is_due = self._options.launch_once or not self._has_sent
         if self._task is None and not self._is_study_over and is_due:
-            self._task = next(self._tasks, None)
+            self._task = next(filter(self._is_for_the_script, self._tasks), None)
             self._is_study_over = self._task is None
             if self._task:
                 self._study = self._task.study
@@ -187,6 +187,13 @@ class ClientAPI(InProcessClientAPI):  # type: ignore[misc]
                 # What follows the script's loop could save a network that this process has never trained.
                 raise SystemExit
         return self._task
+
+    def _is_for_the_script(self, task: Task) -> bool:
+        """A script trains in every task. If it only scored a version again, its schedule would run ahead."""
+        is_passed_over = task.scoring and task.version <= self._last_version
+        if is_passed_over:
+            task.submit()
+        return not is_passed_over
 
     def _begin(self) -> None:
         """The script has set itself up, and comes to its first round."""

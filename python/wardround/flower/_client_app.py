@@ -68,6 +68,8 @@ class ClientAppAdapter:
         if self._evaluates:
             reply = self._ask("evaluate", task, context)
             report(task, *_all_metrics(reply), loss=_report_loss(task, reply, self._options.loss))
+        if task.scoring:
+            return task.submit()
         reply = self._ask("train", task, context)
         status = reply.config_records.get("fitres.status")
         if status is not None and status["code"] != 0:
@@ -82,7 +84,7 @@ class ClientAppAdapter:
         self._options.check_count(task, _examples(_metrics(reply)))
         report_training(task, *_all_metrics(reply))
         self._submit(task, reply)
-        if self._options.state == "keep" and not task.scoring:
+        if self._options.state == "keep":
             self._state = context.state
 
     def _state_for(self, task: Task) -> RecordDict:

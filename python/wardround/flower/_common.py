@@ -53,7 +53,7 @@ class Options:
 
     def check_count(self, task: Task, counted: object) -> None:
         """Flower would weigh the site by that count. With differential privacy all sites weigh the same."""
-        if counted not in (None, self.samples) and not (self.any_count or task.privacy or task.scoring):
+        if counted not in (None, self.samples) and not (self.any_count or task.privacy):
             cure = f"Give --samples {counted}" if counted else "Check its records"
             raise UnsupportedError(
                 f"the client counts {counted} examples, which is its weight in Flower, but this site has "

@@ -37,6 +37,8 @@ class NumPyClientAdapter:
             if records > 0:
                 task.evaluate(loss=loss, records=records)
             report(task, metrics, records)
+        if task.scoring:
+            return task.submit()
         parameters, counted, metrics = client.fit(
             [task.weights[name] for name in order], config(task, "train")
         )

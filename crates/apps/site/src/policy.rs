@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use chrono::{Local, NaiveTime};
 use serde::{Deserialize, Serialize};
-use wardround_identity::Name;
+use wardround_identity::{Name, typed_toml};
 use wardround_protocol::Charter;
 use wardround_protocol::privacy::Unit;
 
@@ -97,12 +97,25 @@ impl Policy {
         }
         let file = kit.join(Self::FILE);
         let policy = match std::fs::read_to_string(&file) {
-            Ok(text) => toml::from_str(&text).map_err(|error| error.to_string()),
+            Ok(text) => Self::parse(&text),
             // A link to a missing file is no sign that the hospital has no rules.
             Err(error) if error.kind() == ErrorKind::NotFound && !file.is_symlink() => Ok(Self::default()),
             Err(error) => Err(error.to_string()),
         };
         policy.map_err(|why| UnreadablePolicy { file, why })
+    }
+
+    /// A file without a rule may be what a failed copy has left, so it does not pass for a hospital's choice.
+    fn parse(text: &str) -> Result<Self, String> {
+        let policy = typed_toml::parse(text)?;
+        let keys: toml::Table = typed_toml::parse(text)?;
+        if keys.values().all(|value| value.as_table().is_some_and(toml::Table::is_empty)) {
+            return Err(
+                "it is empty, or sets no rule. Restore its rules, or delete it if the hospital has none"
+                    .into(),
+            );
+        }
+        Ok(policy)
     }
 
     /// Judges the signed terms alone. The state machine holds every invitation to those.

@@ -116,7 +116,7 @@ impl NodeAddress {
 impl ClusterFile {
     pub fn load(folder: Folder) -> Result<Self, KitError> {
         folder.read(CLUSTER_FILE, |text| {
-            let file: Self = toml::from_str(text).map_err(|error| error.to_string())?;
+            let file: Self = crate::typed_toml::parse(text)?;
             NodeAddress::check_all(&file.nodes).map(|()| file)
         })
     }

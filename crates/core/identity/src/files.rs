@@ -109,8 +109,8 @@ impl<'a> Folder<'a> {
         parse: impl FnOnce(&str) -> Result<T, E>,
     ) -> Result<T, KitError> {
         let path = self.path.join(name);
-        let text =
-            Zeroizing::new(fs::read_to_string(&path).map_err(|cause| KitError::Unreadable { path, cause })?);
+        let bytes = Zeroizing::new(fs::read(&path).map_err(|cause| KitError::Unreadable { path, cause })?);
+        let text = str::from_utf8(&bytes).map_err(|_| self.damaged(name, "it is not UTF-8 text"))?;
         parse(text.trim()).map_err(|problem| self.damaged(name, problem))
     }
 

@@ -22,6 +22,7 @@ mod rotation;
 mod round_trip;
 mod signing;
 mod time;
+pub mod typed_toml;
 
 pub use approval::{Approval, Approvals, MAX_RUNS, NoApproval};
 pub use caller::Caller;

@@ -1,6 +1,6 @@
 //! `wardround alliance admit`: answers one hospital's request, or a whole folder of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -46,7 +46,7 @@ pub fn run(
     let requests = read_requests(&request)?;
     let mut listed = list.as_deref().map(site_list::read).transpose()?;
     let admitter = Admitter::new(&grant)?;
-    let mut sites = Vec::new();
+    let (mut sites, mut regions) = (Vec::new(), admitter.regions(|site| requests.contains_key(site))?);
     for (name, Request { key, renews, path }) in requests {
         let row = match &mut listed {
             Some(rows) => rows.remove(&name).with_context(|| {
@@ -69,7 +69,12 @@ pub fn run(
              {name} itself has a new key, give `--new-key {name}`",
             path.display()
         );
-        let region = row.region.or_else(|| region.clone()).or_else(|| earlier?.region);
+        let typed = row.region.or_else(|| region.clone());
+        if let Some(typed) = &typed {
+            check_spelling(typed, &regions).with_context(|| format!("the region of {name} is in doubt"))?;
+        }
+        let region = typed.or_else(|| earlier?.region);
+        regions.extend(region.clone());
         sites.push(Site { name, key, region });
     }
     if let Some((name, others)) = listed.as_ref().and_then(|rows| Some((rows.keys().next()?, rows.len() - 1)))
@@ -81,6 +86,21 @@ pub fn run(
     } else {
         admit_one(&admitter, sites.remove(0), &out, output)
     }
+}
+
+/// Two spellings would make two regions, and a round would then count on one outage sparing one of them.
+fn check_spelling(region: &Name, known: &BTreeSet<Name>) -> Result<()> {
+    if known.contains(region) {
+        return Ok(());
+    }
+    let plain = |name: &Name| name.as_str().to_lowercase().replace(['.', '-', '_'], "");
+    if let Some(other) = known.iter().find(|other| plain(other) == plain(region)) {
+        bail!(
+            "it is `{region}`, and another site's is `{other}`; spell both alike, or give them clearly different names"
+        );
+    }
+    ensure!(!region.as_str().ends_with('.'), "`{region}` ends with a full stop; take that away");
+    Ok(())
 }
 
 struct Request {

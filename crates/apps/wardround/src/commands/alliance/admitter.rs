@@ -1,5 +1,6 @@
 //! Signs sites' admissions, and keeps a record of each in the root's folder.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Once;
@@ -66,6 +67,21 @@ impl Admitter {
             return Ok(None);
         }
         Ok(self.own_membership(site, &files::read_json(&path, "a membership")?))
+    }
+
+    /// The regions in this root's records, apart from those of the sites that are `admitted_anew`.
+    pub fn regions(&self, admitted_anew: impl Fn(&Name) -> bool) -> Result<BTreeSet<Name>> {
+        let mut regions = BTreeSet::new();
+        for entry in fs::read_dir(&self.folder)? {
+            let file = entry?.file_name();
+            let site = file
+                .to_str()
+                .and_then(|it| it.strip_prefix("admitted-")?.strip_suffix(".json")?.parse().ok());
+            if let Some(site) = site.filter(|site| !admitted_anew(site)) {
+                regions.extend(self.record_of(&site)?.and_then(|member| member.region));
+            }
+        }
+        Ok(regions)
     }
 
     /// The membership, if this root gave it to this site.

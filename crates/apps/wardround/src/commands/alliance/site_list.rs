@@ -6,7 +6,7 @@ use std::fs;
 use std::path::Path;
 use std::str::FromStr;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::{ReaderBuilder, StringRecord, Trim};
 use wardround_identity::{Name, PublicKey};
 
@@ -22,7 +22,9 @@ pub fn read(path: &Path) -> Result<BTreeMap<Name, Listed>> {
     text.and_then(parse).with_context(|| format!("{} is not a list of sites", path.display()))
 }
 
-/// A column that is not known is refused, since a misspelt `key` would otherwise leave every key unchecked.
+const COLUMNS: [&str; 3] = ["name", "key", "region"];
+
+/// Further columns are passed over, unless one may be a misspelt `key`, which would leave every key unchecked, or `region`.
 fn parse(text: &str) -> Result<BTreeMap<Name, Listed>> {
     let delimiter = text.bytes().find(|byte| b",;\t".contains(byte)).unwrap_or(b',');
     let reader = ReaderBuilder::new()
@@ -35,11 +37,20 @@ fn parse(text: &str) -> Result<BTreeMap<Name, Listed>> {
         |row: &csv::Result<StringRecord>| row.as_ref().is_ok_and(|row| row.iter().all(str::is_empty));
     let mut rows = reader.into_records().filter(|row| !is_blank(row));
     let columns = Vec::from_iter(rows.next().context("it is empty")??.iter().map(str::to_lowercase));
+    let has = |known: &str| columns.iter().any(|column| column == known);
+    ensure!(
+        has("name"),
+        "its first row has {columns:?}, but must name the column name, and may name key and region"
+    );
     for (index, column) in columns.iter().enumerate().filter(|(_, column)| !column.is_empty()) {
-        ensure!(
-            ["name", "key", "region"].contains(&column.as_str()) && !columns[..index].contains(column),
-            "its first row has {column:?}, but may name only the columns name, key and region, once each"
-        );
+        if COLUMNS.contains(&column.as_str()) {
+            ensure!(!columns[..index].contains(column), "its first row has {column:?} twice");
+        } else if let Some(meant) = COLUMNS.into_iter().find(|known| !has(known) && resembles(column, known))
+        {
+            bail!("its first row has {column:?} but no {meant:?}; rename that column, or take it out");
+        } else {
+            eprintln!("The list's column {column:?} is not used.");
+        }
     }
     let mut sites = BTreeMap::new();
     for row in rows {
@@ -51,11 +62,26 @@ fn parse(text: &str) -> Result<BTreeMap<Name, Listed>> {
     Ok(sites)
 }
 
+fn resembles(column: &str, known: &str) -> bool {
+    column.contains(known) || strsim::osa_distance(column, known) <= known.len() / 3
+}
+
+fn is_like_a_key(cell: &str) -> bool {
+    cell.replace([' ', ':', '-'], "")
+        .split(|it: char| !it.is_ascii_hexdigit())
+        .any(|digits| digits.len() >= 32)
+}
+
 fn parse_row(columns: &[String], row: &StringRecord) -> Result<(Name, Listed)> {
     for (index, cell) in row.iter().enumerate().filter(|(_, cell)| !cell.is_empty()) {
         ensure!(
             columns.get(index).is_some_and(|column| !column.is_empty()),
             "{cell:?} is in no named column"
+        );
+        ensure!(
+            columns.iter().any(|column| column == "key") || !is_like_a_key(cell),
+            "the column {:?} seems to hold keys, which would not be checked; name it key, or take it out",
+            columns[index]
         );
     }
     let place = |name: &str| columns.iter().position(|column| column == name);
@@ -88,6 +114,7 @@ mod tests {
         let upper = key.to_string().to_uppercase();
         for text in [
             format!("\u{feff}Name;Key;Region;\r\n\"mercy\";{upper};north;\r\n;;;\r\nst-luke;{key};;\r\n"),
+            format!("name,remarks,key,region\nmercy,\"by phone, twice\",{key},north\nst-luke,,{key},"),
             format!("\nregion\t name \tkey\nnorth\tmercy\u{a0}\t{key}\n\tst-luke\t{key}"),
         ] {
             assert_eq!(parse(&text).unwrap(), clean, "{text}");
@@ -98,6 +125,8 @@ mod tests {
     fn a_list_that_could_leave_a_key_unchecked_is_refused() {
         for (text, cause) in [
             ("name,keys\nmercy,00", "\"keys\""),
+            ("name,regoin\nmercy,north", "no \"region\""),
+            (&format!("name,fingerprint\nmercy,{}", "AB:".repeat(32)), "seems to hold keys"),
             ("name,key\nmercy,", "line 2: mercy has no key"),
             ("name\nmercy,00", "no named column"),
             ("name\nmercy\nmercy", "line 3 lists mercy again"),

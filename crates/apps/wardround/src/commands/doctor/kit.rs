@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::Duration;
 
-use wardround_identity::{Kit, Membership, RENEWAL_NOTICE, Time};
+use wardround_identity::{Kit, KitError, Membership, RENEWAL_NOTICE, Time};
 
 use super::Finding;
 
@@ -18,6 +18,9 @@ pub fn load(dir: &Path) -> (Option<Kit>, Vec<Finding>) {
         Err(_) if dir.join(KEY).exists() && !dir.join("certificate.pem").exists() => {
             let fix = "Send the request to the alliance, and give its answer to `wardround enrol accept`.";
             (None, vec![Finding::problem("kit_incomplete", "the kit has a key, but no admission", fix)])
+        }
+        Err(error @ KitError::Damaged { .. }) => {
+            (None, vec![Finding::problem("kit_unusable", error, "Mend or replace the file that is named.")])
         }
         Err(error) => {
             let fix = "Point --kit at the whole folder, as the user who owns it.";
