@@ -15,6 +15,7 @@ import pytest
 from alliance import Alliance, command
 from cluster import TIMEOUT_S
 from old_kernel import without
+from test_hospital import set_policy
 
 LANDLOCK_VERSION = ctypes.CDLL(None).syscall(444, None, ctypes.c_size_t(0), 1)
 HAS_LANDLOCK = LANDLOCK_VERSION >= 2
@@ -27,13 +28,6 @@ WORK = {"work: read the records", "work: save a checkpoint", "work: use a worker
 UNPRIVILEGED = ["setpriv", "--bounding-set=-sys_admin,-sys_ptrace"] if os.geteuid() == 0 else []
 
 
-def set_policy(alliance: Alliance, rules: str) -> None:
-    """A hospital without rules has no file."""
-    (file := alliance.folder / "a/policy.toml").write_text(rules)
-    if not rules:
-        file.unlink()
-
-
 def pry(alliance: Alliance, policy: str, under: list[str]) -> dict[str, bool]:
     """Which of its attempts a prying trainer at site a succeeds in, during a real round."""
     folder = alliance.folder
@@ -42,7 +36,7 @@ def pry(alliance: Alliance, policy: str, under: list[str]) -> dict[str, bool]:
     alliance.start_study(rounds=1)
     for line in ("approve charter.json --kit a", "budget --epsilon 1 --kit a"):
         alliance.run(line)
-    set_policy(alliance, policy)
+    set_policy(alliance, "a", policy)
     (folder / "records.csv").write_text("")
     for name in ("work", "other.state"):
         (folder / name).mkdir()
@@ -106,7 +100,7 @@ def test_doctor_and_the_agent_say_plainly_when_the_kernel_cannot_confine(allianc
         ('[trainer]\nconfinement = "required"\n', "policy requires confinement"),
         (NO_NETWORK, "denies the trainer the network, and this system cannot"),
     ]:
-        set_policy(alliance, policy)
+        set_policy(alliance, "a", policy)
         assert finding()["level"] == "problem" and words in finding()["found"]
         agent = alliance.attempt("site --kit a --state a.state -- touch started", under=old)
         assert agent.returncode == 1 and words in agent.stderr

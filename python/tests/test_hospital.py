@@ -15,7 +15,10 @@ PRIVACY = {"unit": "patient", "epsilon": 3, "delta": 1e-6, "clip": 1.0}
 
 
 def set_policy(alliance: Alliance, site: str, text: str) -> None:
-    (alliance.folder / site / "policy.toml").write_text(text)
+    """A hospital without rules has no file."""
+    (file := alliance.folder / site / "policy.toml").write_text(text)
+    if not text:
+        file.unlink()
 
 
 def complaint(alliance: Alliance, line: str) -> str:
@@ -96,7 +99,7 @@ def test_a_typed_file_that_is_empty_or_only_looks_right_is_refused_with_its_caus
         ("# Our rules\n[trainer]\n", "sets no rule"),
         ("least_quorum\N{NO-BREAK SPACE}= 3", "a no-break space"),
     ]:
-        set_policy(alliance, "a", text)
+        (alliance.folder / "a/policy.toml").write_text(text)
         assert cause in complaint(alliance, "approve charter.json --kit a")
     for file, line in (
         ("study.toml", "study sign study.toml --root root --out b"),
