@@ -594,6 +594,13 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [Equal shards that are not declared undercount a site](bug-equal-shards.md)
 - [The adapters changed how a script trains](bug-adapters-change-training.md)
 - [A refusal blamed the wrong cause where no fit exists, and a missing derivative counted as zero](bug-no-fit.md)
+- [In half precision, or where steps nearly cancel, a step is not within `precision`](bug-format-noise.md)
+- [Tied weights that start as a constant, and have no note, can drift apart, or use up the clip](bug-ties-unnoticed.md)
+- [A running variance whose mean is below zero is saved as zero](bug-variance-floor.md)
+- [`model get --like` can write a folder that loads at random, if a module with its own head wraps the network](bug-like-a-wrapped-network.md)
+- [A running variance that the study does not name is blurred](bug-blurred-variance.md)
+- [A model in half precision lost most of its training](bug-half-formats-lose-training.md)
+- [A server optimizer spoiled buffers, and infinite constants had no way through](bug-optimizer-spoils-buffers.md)
 
 ## Bugs that are open
 
@@ -627,8 +634,6 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A restore with a fresh kit forgets the revocations and convictions after its backup](bug-restore-forgets-revocations.md)
 - [A retry in which another site is the idle one shows the nodes two sites' updates](bug-idle-sites-swap.md)
 - [A round can be lost for want of holders while a quorum is online](bug-too-few-holders.md)
-- [A running variance that the study does not name is blurred](bug-blurred-variance.md)
-- [A running variance whose mean is below zero is saved as zero](bug-variance-floor.md)
 - [A site that claims many records holds a round for ten boxes](bug-claimed-records-stretch.md)
 - [A site that is restored from a copy forgets what it has sent and spent](bug-restored-site-forgets.md)
 - [A site that is revoked after the opening is still counted](bug-revoked-after-the-opening.md)
@@ -656,7 +661,6 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [During validation, a replica's disk holds a sum that may never be saved](bug-unsaved-sum-on-disk.md)
 - [Five ways in which milestones failed](bug-milestones-miss-cases.md)
 - [If all updates grow after a lost sum that clipped a site, the study waits for the root](bug-grown-updates-wait.md)
-- [In half precision, or where steps nearly cancel, a step is not within `precision`](bug-format-noise.md)
 - [Many tensors take agents and nodes past their bounds on memory](bug-many-tensors.md)
 - [Old copies of a whole former cluster can run again](bug-copies-of-removed-nodes.md)
 - [One hostile site can have rounds repeated, or make uploads far longer](bug-repeats-on-purpose.md)
@@ -670,7 +674,6 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [After a forced start, sites that missed a lost sum with idle sites can join a second one](bug-unaware-sites-free-a-model.md)
 - [The time at which a site comes online is outside its epsilon](bug-outside-epsilon.md)
 - [The waiver that ends a wait for a missing site shows that site's update](bug-waiver-shows-update.md)
-- [Tied weights that start as a constant, and have no note, can drift apart, or use up the clip](bug-ties-unnoticed.md)
 - [Two attempts at a round show the nodes one site's size class](bug-size-classes.md)
 - [Two evaluations of nearly the same model can show one hospital's figures](bug-figures-of-one-model.md)
 - [Two studies from nearly the same model show a hospital's update](bug-nearly-equal-models.md)
@@ -685,4 +688,3 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [With one replica of three gone, another that loses power waits for an operator](bug-power-loss-with-one-gone.md)
 - [Without noise, a value that only one site moved shows in the sum, and so does an update that was rounded to a fine grid](bug-values-show-in-sum.md)
 - [Without noise, sums over different sets of sites can be subtracted](bug-sums-subtract.md)
-- [`model get --like` can write a folder that loads at random, if a module with its own head wraps the network](bug-like-a-wrapped-network.md)

@@ -1,6 +1,8 @@
 # A running variance that the study does not name is blurred
 
-**This bug is partly open.** Such a variance no longer falls below zero, but it can be off by up to its own size. Name it in `running_variances`.
+**This bug is fixed.** Signing now asks for `running_variances` and `running_means` if `blur` matches a vector that may be a variance, and prints the likely lines. The rest of this page is about the first, partial fix, which still protects other buffers and studies that are signed already.
+
+We considered asking in every study with such a vector, which would let us delete the note `possible_variance`. But under the plain mean without blur, that note is no guess: it sends the vector exactly, and holds it at zero only against rounding, which is right for either kind. Asking would have stopped studies whose results are right, such as any with two vectors of ones, and running studies have the note in their headers anyway.
 
 **Who found it.** An independent test of the clients (ZC12).
 
@@ -11,6 +13,6 @@
 **The fix.** In such a vector, a site narrows the noise of each element that it could take below zero. The noise still has a mean of zero.
 Sparing these vectors would have sent the signs of a trained scale without noise. Asking at signing would have stopped most Flower studies that `init` wrote, and not helped a running one.
 
-**The tests** are `test_blurring_takes_no_possible_variance_below_zero` and the next, which is expected to fail, in [`test_batch_norm.py`](../python/tests/test_batch_norm.py).
+**The tests** are `test_a_study_that_blurs_must_name_its_variances_and_then_gets_their_mean` and the next in [`test_batch_norm.py`](../python/tests/test_batch_norm.py).
 
 **The cost.** An element that loses more than half its value in one step has less noise.

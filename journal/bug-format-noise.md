@@ -1,6 +1,6 @@
 # In half precision, or where steps nearly cancel, a step is not within `precision`
 
-**This bug is open** (K18).
+**This is a limit, and the promise now states it** (K18): a step is within `precision`, apart from the sites' noise of half a step of the format, and [one unbiased step of rounding](bug-half-formats-lose-training.md) in a half format. Neither has a bias, so nothing is lost over many versions.
 
 **How it shows.** Each site adds [noise of half a step of its number format](format-noise.md) to every value that it moved. That is 58% to 98% of a usual step in bfloat16. In float32 it shows only where the sites' steps nearly cancel.
 
@@ -18,4 +18,4 @@ If the file has the trainers' format, as where float32 steps nearly cancel, it c
 We could refuse models in half precision, but they are the usual form of large ones, and training in them has the same rounding.
 `wardround doctor --study-file` shows the size of the noise. A first model in float32 makes it 65,536 times smaller.
 
-**The test** is the first in [the model's `open_bugs.rs`](../crates/core/model/tests/open_bugs.rs).
+**The test** of the promise as it now stands is the second in [`half_precision.rs`](../crates/core/model/tests/half_precision.rs).

@@ -1,6 +1,6 @@
 # `model get --like` can write a folder that loads at random, if a module with its own head wraps the network
 
-**This bug is open** if the wrapper has a matrix of its own, or the original folder's tensors have other names or are not in safetensors. It is fixed otherwise.
+**This bug is fixed.**
 
 **Who found it.** An independent test of the clients (ZD8).
 
@@ -8,8 +8,10 @@
 
 **The cause.** The wrapper puts a prefix before each name, and only [PEFT's](bug-like-a-base-without-adapters.md) was recognized.
 
-**The fix.** The command refuses names with `_orig_mod.`. It also refuses a version that has most of the original's tensors only behind a prefix, if all its matrices have that prefix.
+**The first fix** refused names with `_orig_mod.`, and guessed at other prefixes. That missed a wrapper with a head of its own, since Transformers does load a base's tensors behind one prefix, and only the network's class knows which.
 
-**What is left.** Transformers does load a base's tensors behind one prefix, beside a head. Only the network's class knows which prefix that is, so refusing them all would refuse an ordinary classifier on a pretrained base.
+**The fix.** The version must have every tensor of the folder, under the same name and with the same shape. That one rule replaces the guesses at prefixes, and those for PEFT's names beside a base.
 
-**The tests** are `test_a_wrapped_network_is_not_written_like_the_one_inside_it` and the next, which is expected to fail, in [`test_checkpoints.py`](../python/tests/test_checkpoints.py).
+**The cost.** A classifier needs its own saved folder, and not its base's. A folder whose tensors the library renames as it loads them is refused too, and so is one without weights in safetensors. The message gives the way by `load_state_dict`.
+
+**The test** is `test_a_version_is_written_like_a_folder_only_if_it_has_all_its_tensors` in [`test_checkpoints.py`](../python/tests/test_checkpoints.py).

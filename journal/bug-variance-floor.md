@@ -1,6 +1,7 @@
 # A running variance whose mean is below zero is saved as zero
 
-**This bug is open** (K19). It is what remains of [the negative variances](bug-negative-variance.md).
+**This is no longer a bug** (K19). It was what remained of [the negative variances](bug-negative-variance.md). Its one honest cause was the noise of differential privacy, which took 111 of 256 variances of 0.05 to zero in one round. Signing now refuses noise unless the running variances are local or frozen.
+What is left is a hostile site's poison, against which the floor only helps, and the manual states it as a rule.
 
 **How it shows.** A hostile site, or the noise of differential privacy, takes the mean of a running variance below zero. The version then has zero there, which is not the mean. Its audit line counts such elements as `zeroed_variances`.
 
@@ -15,4 +16,4 @@ The mean itself cannot be kept above zero under differential privacy: the Gaussi
 
 Zero is always nearer to the honest sites' mean than the negative number is, since their mean is at least zero. So the floor never adds to a version's error.
 
-**The test** is the second in [the model's `open_bugs.rs`](../crates/core/model/tests/open_bugs.rs).
+**The tests** are `a_step_counts_just_the_variances_that_it_saves_as_zero_in_place_of_the_mean` in [`statistics.rs`](../crates/core/model/tests/statistics.rs), and `noise_needs_the_running_variances_to_be_local_or_frozen` in [`first_model.rs`](../crates/core/protocol/tests/first_model.rs).

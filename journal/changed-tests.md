@@ -1741,6 +1741,7 @@ A new test that the script `revoked-in-a-batch` reaches its path in all four see
 `test_nodes_whose_kits_were_never_writable_found_no_second_cluster` expects the advice "only an operator founds" in place of that on read-only kits, whose rule is gone. Its helper no longer writes `accept-loss` for the first start. The milestone test of flipped bits now gives the order to found, or it would pass for the wrong reason. The simulators, `dev` and the rigs give that order before they enrol sites, which shifts the events of each seed.
 
 ## Declarations in place of the package's guesses
+## Buffers, ties, variances and half precision
 
 These have had no second reader yet.
 
@@ -1753,3 +1754,11 @@ These have had no second reader yet.
 | `test_confinement.py`, `test_hospital.py` | The default policy is no file, where it was an empty one. |
 | `test_the_values_that_a_masked_array_hides…` | Its list has one masked array, since two make a table. |
 | `test_scaffold_upgrade.py` | Only the site's own note must be negative, since no old package runs beside it. |
+| The model's `open_bugs.rs` | Deleted, since both promises were restated. `half_precision.rs` tests the new one for half formats. `statistics.rs` already tested the floor of a variance. |
+| `test_noise_takes_no_numbered_variance_below_zero` | That study is now refused. Its successor demands both refusals, and that the frozen variance stays exact. |
+| `test_blurring_takes_no_possible_variance_below_zero` | That study is now refused. The same checks apply to a declared buffer. |
+| The expected failures of `blurred-variance`, `ties-unnoticed` and `like-a-wrapped-network` | They now demand the refusal, and then the right result with the suggested line. |
+| `test_a_wrapped_network_is_not_written_like_the_one_inside_it` | A classifier is no longer written like its base. Two other tests of `--like` had models without the folder's tensors, and now have them. |
+| `equal_tensors_need_an_answer_on_their_tie…` | Two tensors of zeros are now asked about too. |
+| `test_a_list_a_module_and_a_nested_checkpoint…` | A module is now taken, which `test_buffers.py` tests. |
+| Tests with an optimizer and several tensors | Their studies have the line `buffers`, and no check changed. |

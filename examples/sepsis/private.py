@@ -110,6 +110,7 @@ def define(arguments: argparse.Namespace, sites: list[list[Path]]) -> dict:
             "clip": tuned["clip"],
             "uploads": uploads,
         },
+        "buffers": [],
         "optimizer": {"name": "FedAvgM", "learning_rate": rate, "momentum": tuned["momentum"]},
         "settings": SETTINGS,
     }

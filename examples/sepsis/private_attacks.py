@@ -69,7 +69,10 @@ def open_sum(
     """The sum of all sites' clipped updates, from one real round."""
     private.deal_out(files, out / "records")
     wardround.save_model(model, out / study.DEFAULT["model"])
-    terms = {key: study.DEFAULT[key] for key in ("name", "model")} | {"settings": private.SETTINGS}
+    terms = {key: study.DEFAULT[key] for key in ("name", "model")} | {
+        "settings": private.SETTINGS,
+        "buffers": [],
+    }
     terms |= {"rounds": 1, "invite": SITES, "quorum": QUORUM, "colluders": COLLUDERS, "compact_steps": False}
     terms |= {"expected_training_s": seconds, "least_training_s": seconds}
     terms |= {"max_abs_update": 1000.0, "max_samples": 1, "optimizer": {"learning_rate": MAGNIFIED}}

@@ -11,7 +11,6 @@ import wardround.flower
 from alliance import SMALLEST_STUDY
 from batch_norm_site import Client
 from cluster import Cluster
-from known_issue import known_issue, promise
 from test_privacy import HOSPITAL, SHORT_ROUNDS
 
 SITES, ROUNDS = 3, 3
@@ -22,6 +21,8 @@ VARIANCE = "3"
 def test_a_flower_clients_numbered_variances_are_the_plain_mean(model, optimizer):
     wardround.flower.save_model(Client(), model)
     keys = {"rounds": ROUNDS, "optimizer": {"name": optimizer}}
+    if optimizer != "FedAvg":
+        keys["buffers"] = ["2", VARIANCE]
     limits = {"max_abs_update": {"default": 1.0, "2": 1e3, VARIANCE: 1e5, "4": 10}}
     mean = np.mean([Client(site).records.double().var(0).numpy() for site in range(SITES)], axis=0)
     with Cluster(model.parent, study.write(model.parent, SMALLEST_STUDY | keys | limits), SITES) as cluster:
@@ -60,40 +61,47 @@ def error_of_one_step(folder, before: np.ndarray, **keys) -> float:
 
 
 def test_a_numbered_bias_that_starts_above_zero_gets_the_optimizers_step(tmp_path):
-    assert error_of_one_step(tmp_path, before=np.ones((4, 4))) < 1e-3
+    assert error_of_one_step(tmp_path, before=np.ones((4, 4)), buffers=[]) < 1e-3
 
 
 def test_a_numbered_scale_that_looks_like_a_variance_gets_the_optimizers_step(tmp_path):
     before = np.array([-1, 1, -1, 1])
-    with pytest.raises(Exception, match="running_variances"):
+    with pytest.raises(Exception, match="buffers = "):
         error_of_one_step(tmp_path / "unsaid", before)
-    assert error_of_one_step(tmp_path, before, running_variances=[]) < 1e-3
+    assert error_of_one_step(tmp_path, before, buffers=[]) < 1e-3
 
 
-def test_noise_takes_no_numbered_variance_below_zero(tmp_path):
+def test_noise_is_refused_for_shared_variances_even_if_they_are_numbered(tmp_path):
     """The layer is pretrained and has no counter, as in Keras."""
     layer = [np.linspace(-1, 1, 64)] * 3 + [np.logspace(-4, 0, 64)]
-    keys = SHORT_ROUNDS | {"privacy": HOSPITAL, "running_variances": ["3"], "tied": {}}
-    assert last_version(tmp_path, layer, **keys)["3"].min() >= 0
+    keys = SHORT_ROUNDS | {"privacy": HOSPITAL, "tied": {}}
+    with pytest.raises(Exception, match=r'running_variances = \["3"]` and `running_means = \["2"]'):
+        last_version(tmp_path / "unsaid", layer, **keys)
+    keys["running_variances"] = ["3"]
+    with pytest.raises(Exception, match=r'frozen = \["2", "3"]'):
+        last_version(tmp_path / "shared", layer, **keys)
+    saved = last_version(tmp_path, layer, frozen=["2", "3"], **keys)["3"]
+    np.testing.assert_array_equal(saved, layer[3].astype(np.float32))
 
 
 LAYER = {"bn/mean": np.zeros(256, np.float32), "bn/var": np.ones(256, np.float32)}
 
 
-def test_blurring_takes_no_possible_variance_below_zero(scripted):
+def test_a_study_that_blurs_must_name_its_variances_and_then_gets_their_mean(scripted):
     scripted.open('new["bn/var"] = 0.04 + 5e-4 * draw(256, site)')
-    assert scripted.saves(1, LAYER, blur=["*"], max_abs_update={"default": 1, "bn/var": 1000})
-    saved = scripted.model(1)["bn/var"]
+    keys = {"blur": ["*"], "max_abs_update": {"default": 1, "bn/var": 1000}}
+    assert not scripted.sign(LAYER, **keys)
+    assert scripted.saves(1, LAYER, running_variances=["bn/var"], running_means=["bn/mean"], **keys)
+    assert np.abs(scripted.model(1)["bn/var"] / 0.04 - 1).max() < 0.1
+
+
+def test_blurring_takes_no_buffer_below_zero(scripted):
+    scripted.open('new["energy"] = 0.04 + 5e-4 * draw(256, site)')
+    first = {"energy": np.ones(256, np.float32)}
+    assert scripted.saves(1, first, blur=["*"], buffers=["energy"], max_abs_update=1000)
+    saved = scripted.model(1)["energy"]
     assert saved.min() > 0
     assert saved.mean() == pytest.approx(0.04, abs=0.005)
-
-
-@known_issue("blurred-variance")
-def test_a_variance_that_the_study_does_not_name_is_not_blurred(scripted):
-    scripted.open('new["bn/var"] = 0.04 + 5e-4 * draw(256, site)')
-    if scripted.saves(1, LAYER, blur=["*"], max_abs_update={"default": 1, "bn/var": 1000}):
-        off = np.abs(scripted.model(1)["bn/var"] / 0.04 - 1).max()
-        promise(off < 0.1, f"a variance is {off:.0%} off")
 
 
 def test_a_running_mean_whose_name_says_nothing_is_asked_for_and_gets_the_plain_mean(scripted):
@@ -101,5 +109,5 @@ def test_a_running_mean_whose_name_says_nothing_is_asked_for_and_gets_the_plain_
     keys = {"optimizer": {"name": "FedAdam"}, "running_variances": ["bn/var"], "max_abs_update": 1000}
     assert not scripted.sign(LAYER, **keys)
     assert not scripted.sign(LAYER, running_variances=["bn/var"], blur=["*"])
-    assert scripted.saves(1, LAYER, running_means=["bn/mean"], **keys)
+    assert scripted.saves(1, LAYER, buffers=["bn/mean"], **keys)
     assert scripted.model(1)["bn/mean"].mean() == pytest.approx(80, abs=1)

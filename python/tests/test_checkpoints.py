@@ -15,7 +15,6 @@ import torch
 import study
 import wardround
 from alliance import SMALLEST_STUDY
-from known_issue import known_issue, promise
 from launched import LOOP, dev
 from scripted import Scripted
 
@@ -39,6 +38,11 @@ def write_shards(index=None, **shards):
         safetensors.numpy.save_file({name: np.full(4, ord(name), "f4") for name in names}, f"net/{shard}")
     Path("net", INDEX).write_text(json.dumps({"weight_map": {"a": "one", "b": "two"} | (index or {})}))
     Path("net/config.json").write_text("{}")
+
+
+def with_the_shards(**more):
+    """A first model that has the tensors of `write_shards`."""
+    return {name: np.zeros(4, np.float32) for name in "ab"} | more
 
 
 def write_every_type(path):
@@ -93,7 +97,7 @@ def test_model_get_writes_a_new_folder_like_the_original(tmp_path):
         Path("net", name).write_text(name)
     with Scripted(tmp_path) as scripted:
         scripted.open()
-        scripted.play(1, {"w": np.zeros(300_000, np.float32)})
+        scripted.play(1, with_the_shards(w=np.zeros(300_000, np.float32)))
         scripted.operate("model get --version 1 --out result --like net")
         assert {it.name for it in Path("result").iterdir()} == {
             "config.json",
@@ -138,26 +142,24 @@ def test_only_an_adapter_that_peft_would_load_is_written_as_a_folder(tmp_path, n
         assert Path("x").exists() == ("default" in name)
 
 
-def is_written_like_a_base(folder: Path, names: list[str]) -> bool:
+@pytest.mark.parametrize(
+    ("names", "size", "is_written"),
+    [
+        ("a b head", 4, True),
+        ("a b", 5, False),
+        ("model.a model.b", 4, False),
+        ("a _orig_mod.b", 4, False),
+        ("backbone.a backbone.b head", 4, False),
+    ],
+)
+def test_a_version_is_written_like_a_folder_only_if_it_has_all_its_tensors(tmp_path, names, size, is_written):
     write_shards()
-    with Scripted(folder) as scripted:
+    with Scripted(tmp_path) as scripted:
         scripted.open()
-        assert scripted.sign({name: np.zeros((2, 2), np.float32) for name in names})
+        assert scripted.sign({name: np.zeros(size, np.float32) for name in names.split()})
         scripted.operate("study start study.toml --charter charter.json")
         run = scripted.attempt("model get --kit operator --like net --out x")
-        assert Path("x").exists() != ("wrapped network" in run.stderr), run.stderr
-        return Path("x").exists()
-
-
-@pytest.mark.parametrize("names", ["model.a model.b", "a _orig_mod.b", "bert.a bert.b head"])
-def test_a_wrapped_network_is_not_written_like_the_one_inside_it(tmp_path, names):
-    assert is_written_like_a_base(tmp_path, names.split()) == ("head" in names)
-
-
-@known_issue("like-a-wrapped-network")
-def test_nor_is_one_whose_wrapper_has_a_head(tmp_path):
-    is_written = is_written_like_a_base(tmp_path, ["backbone.a", "backbone.b", "head"])
-    promise(not is_written, "from_pretrained finds none of the folder's tensors")
+        assert Path("x").exists() == is_written != ("wrapped network" in run.stderr), run.stderr
 
 
 def test_a_tensor_with_a_name_like_those_of_the_sums_is_not_dropped(tmp_path):
@@ -178,7 +180,7 @@ def test_a_folder_like_the_original_keeps_its_modules_and_loads_in_the_versions_
         Path("net", name).write_text(name)
     with Scripted(tmp_path) as scripted:
         scripted.open()
-        scripted.play(1, {"w": np.zeros(1000, np.float32)})
+        scripted.play(1, with_the_shards(w=np.zeros(1000, np.float32)))
         scripted.operate("model get --version 1 --out result --like net")
         assert {str(it.relative_to("result")) for it in Path("result").glob("*/*")} == kept
         assert all(Path("result", name).read_text() == name for name in kept)

@@ -116,8 +116,8 @@ def test_views_that_are_made_on_demand_keep_their_true_ties(view, tmp_path):
 
 @pytest.mark.parametrize(
     ("model", "complaint"),
-    [([LAYERS["a"]], "is a list"), (torch.nn.Linear(2, 2), "is a Linear"), ({"net": LAYERS}, "checkpoint")],
+    [([LAYERS["a"]], "is a list"), ({"net": LAYERS}, "checkpoint")],
 )
-def test_a_list_a_module_and_a_nested_checkpoint_are_refused_by_name(model, complaint, tmp_path):
+def test_a_list_and_a_nested_checkpoint_are_refused_by_name(model, complaint, tmp_path):
     with pytest.raises((TypeError, ValueError), match=complaint):
         wardround.save_model(model, tmp_path / "model")

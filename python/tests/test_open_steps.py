@@ -5,8 +5,6 @@ import numpy as np
 from cluster import wait_for
 from known_issue import known_issue, promise
 from scripted import SMALL_STEPS
-from test_privacy import HOSPITAL, SHORT_ROUNDS
-from test_special_tensors import two_copies
 
 
 @known_issue("ordinary-poison")
@@ -24,15 +22,6 @@ def test_one_sites_false_loss_is_not_pooled(scripted):
     scripted.play(1)
     loss = scripted.status()["metrics"]["loss"]
     promise(loss > 0.4, f"the true loss is 0.7, and {loss} is shown")
-
-
-@known_issue("ties-unnoticed")
-def test_the_noise_between_tied_weights_that_start_at_zero_does_not_use_up_the_clip(scripted):
-    first = {name: np.zeros_like(array) for name, array in two_copies(scripted).items()}
-    if scripted.saves(2, first, **SHORT_ROUNDS | {"rounds": 2, "privacy": HOSPITAL}):
-        given, new = (scripted.noted(kind, 1, 0) for kind in ("given", "new"))
-        learned, undone = (np.linalg.norm(new[name] - given[name]) for name in ("w", "embedding"))
-        promise(undone <= HOSPITAL["clip"], f"an update of {learned:.2f} has {undone:.0f} more for the noise")
 
 
 @known_issue("false-figure-picks-the-best")

@@ -99,7 +99,7 @@ def assert_no_drift(scripted) -> None:
 
 
 def test_tied_weights_do_not_drift_apart_if_the_first_model_has_two_copies(scripted):
-    is_saved = scripted.saves(6, two_copies(scripted), tied={}, optimizer={"learning_rate": 3.16})
+    is_saved = scripted.saves(6, two_copies(scripted), tied={}, buffers=[], optimizer={"learning_rate": 3.16})
     assert_no_drift(scripted)
     assert not is_saved
     assert any("the tied network's own state_dict" in scripted.log(site) for site in scripted.sites)
@@ -109,7 +109,7 @@ def test_a_weight_and_its_transpose_do_not_drift_apart(scripted):
     scripted.open('new["w"] += 1e-3 * draw((25, 40), task.version, site)\nnew["turned"] = new["w"].T')
     shared = np.random.default_rng(0).normal(0, 0.02, (25, 40)).astype(np.float32)
     first = {"turned": shared.T.copy(), "w": shared}
-    is_saved = scripted.saves(6, first, tied={}, optimizer={"learning_rate": 3.16})
+    is_saved = scripted.saves(6, first, tied={}, buffers=[], optimizer={"learning_rate": 3.16})
     models = (scripted.model(version) for version in (1, scripted.status()["version"]))
     first, last = (np.linalg.norm(model["turned"].T - model["w"]) for model in models)
     assert last <= 10 * first
@@ -117,14 +117,14 @@ def test_a_weight_and_its_transpose_do_not_drift_apart(scripted):
 
 
 def test_two_copies_of_a_tied_weight_do_not_stop_a_study_whose_optimizer_is_stable(scripted):
-    assert scripted.saves(6, two_copies(scripted), optimizer={"learning_rate": 1.5})
+    assert scripted.saves(6, two_copies(scripted), buffers=[], optimizer={"learning_rate": 1.5})
     assert_no_drift(scripted)
 
 
 def test_two_copies_of_a_tied_weight_do_not_make_a_study_with_noise_save_only_noise(scripted):
     """Such a site may not withdraw, so it would send noise in place of a refused update."""
     terms = SHORT_ROUNDS | {"rounds": 2, "privacy": HOSPITAL, "optimizer": {"learning_rate": 3.16}}
-    scripted.play(2, two_copies(scripted), tied={}, **terms)
+    scripted.play(2, two_copies(scripted), tied={}, buffers=[], **terms)
     assert not any("the tied network's own state_dict" in scripted.log(site) for site in scripted.sites)
 
 

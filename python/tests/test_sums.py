@@ -55,6 +55,7 @@ def test_sums_pass_by_weights_clipping_and_the_optimizer_beside_frozen_and_local
         frozen=["base"],
         local=["own"],
         clip_norm=0.01,
+        buffers=[],
         optimizer={"name": "FedAvgM", "momentum": 0.5},
     )
     assert (result.pooled["running_var"] == 3 * (10**15 - np.arange(20_000)) - 6).all()

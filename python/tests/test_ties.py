@@ -52,3 +52,12 @@ def test_the_agent_refuses_a_false_tie_even_if_its_trainer_does_not(scripted):
     """)
     assert not scripted.saves(1, {"embedding": SHARED, "w": SHARED})
     assert any("took different steps" in scripted.log(site) for site in scripted.sites)
+
+
+def test_tied_weights_that_start_at_zero_must_be_named_so_that_noise_does_not_use_up_the_clip(scripted):
+    first = {name: np.zeros_like(array) for name, array in two_copies(scripted).items()}
+    terms = SHORT_ROUNDS | {"rounds": 2, "privacy": HOSPITAL}
+    assert not scripted.sign(first, **terms)
+    scripted.play(2, first, tied={"embedding": "w"}, **terms)
+    given, new = (scripted.noted(kind, 1, 0) for kind in ("given", "new"))
+    assert np.linalg.norm(new["embedding"] - given["embedding"]) <= HOSPITAL["clip"]

@@ -12,15 +12,19 @@ import re
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any, Protocol
+from typing import TYPE_CHECKING, Any, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
 
-from . import _checkpoint, _opaque
+from . import _checkpoint, _extra_state, _opaque
+from ._roles import is_network, parameters_and_buffers
 from ._sums import Pooled, is_pooled, pooled_from
 from ._tensors import NARROW, Weights, find_ties, is_bfloat16, is_narrow, to_array, widen
 from ._writing import Kind, replacing
+
+if TYPE_CHECKING:
+    import torch
 
 
 def load_model(path: str | os.PathLike[str]) -> Weights:
@@ -30,7 +34,7 @@ def load_model(path: str | os.PathLike[str]) -> Weights:
     Tied tensors come as copies. If you pass the result to `save_model`, those that are still equal stay tied.
     """
     model = read(path)
-    return _Loaded(model.copy(), model.ties) if model.ties else model.copy()
+    return _Loaded(model) if model.ties or model.extra_state else model.copy()
 
 
 def load_sums(path: str | os.PathLike[str]) -> Pooled | None:
@@ -38,24 +42,34 @@ def load_sums(path: str | os.PathLike[str]) -> Pooled | None:
     return pooled_from(read(path).pooled)
 
 
-def save_model(weights: Mapping[str, Any], path: str | os.PathLike[str]) -> None:
-    """Writes NumPy arrays or a PyTorch `state_dict` as a study's first model.
+def save_model(weights: torch.nn.Module | Mapping[str, Any], path: str | os.PathLike[str]) -> None:
+    """Writes a PyTorch network, its `state_dict` or NumPy arrays by name as a study's first model.
 
     Every later version keeps these names, shapes and types, and this order. Names that share their memory,
-    as tied weights do, stay equal in every version.
+    as tied weights do, stay equal in every version. The file also notes which of a network's tensors are
+    buffers, which no server optimizer may step.
 
     An earlier model at `path` stays until the new one is whole.
     """
-    if not hasattr(weights, "items"):
+    given: Any = weights
+    state = given.state_dict() if is_network(given) else given
+    if not hasattr(state, "items"):
         raise TypeError(
-            f"the model is a {type(weights).__name__}; pass its tensors by name, such as net.state_dict()"
+            f"the model is a {type(state).__name__}; pass its tensors by name, such as net.state_dict()"
         )
     # Each tensor is fetched once, since a mapping may read it from a file.
-    earlier_ties = weights.ties if isinstance(weights, _Loaded) else {}
-    weights = dict(weights.items())
-    header: dict[str, Any] = {"__metadata__": {_ORDER: json.dumps(list(weights))}}
-    if ties := find_ties(weights | {copy: weights[it] for copy, it in _still_tied(weights, earlier_ties)}):
-        header["__metadata__"][_TIES] = json.dumps(ties)
+    weights = dict(state.items())
+    extra = _extra_state.extra_state_in(weights)
+    weights = {name: it for name, it in weights.items() if name not in extra}
+    earlier_ties = {}
+    if isinstance(state, _Loaded):
+        earlier_ties, extra = dict(state.ties), _extra_state.values_of(state.extra_state) | extra
+    ties = find_ties(weights | {copy: weights[it] for copy, it in _still_tied(weights, earlier_ties)})
+    parameters, buffers = parameters_and_buffers(weights)
+    notes = {_ORDER: list(weights), _TIES: ties, _PARAMETERS: parameters, _BUFFERS: buffers}
+    header: dict[str, Any] = {"__metadata__": {key: json.dumps(it) for key, it in notes.items() if it}}
+    if extra:
+        header["__metadata__"][_extra_state.KEY] = _extra_state.to_text(extra)
     stored = {name: _store(name, value) for name, value in weights.items()}
     if not any(array.size for *_, array in stored.values()):
         raise ValueError("the model has no parameters; pass its tensors by name, such as net.state_dict()")
@@ -77,9 +91,9 @@ def save_model(weights: Mapping[str, Any], path: str | os.PathLike[str]) -> None
 class _Loaded(Weights):
     """A file's tensors. Tied ones do not share memory, or a change to each in place would count twice."""
 
-    def __init__(self, tensors: Weights, ties: Mapping[str, str]) -> None:
-        super().__init__(tensors)
-        self.ties = ties
+    def __init__(self, model: Model) -> None:
+        super().__init__(model.copy())
+        self.ties, self.extra_state = model.ties, model.extra_state
 
 
 def _still_tied(weights: Mapping[str, Any], ties: Mapping[str, str]) -> list[tuple[str, str]]:
@@ -121,7 +135,9 @@ class Model:
     pooled: Weights = field(default_factory=dict)
     """The tensors that hold named sums. They are not among `tensors`."""
     statistics: frozenset[str] = frozenset()
-    """The names of the tensors that are running statistics, or may be."""
+    """The names of the tensors that are buffers or running statistics, or may be."""
+    extra_state: Mapping[str, str] = field(default_factory=dict)
+    """The entries of the first model's `state_dict` that are no tensors, as Python's literals."""
 
     def unfrozen(self) -> Weights:
         return {name: array for name, array in self.tensors.items() if name not in self.frozen}
@@ -185,7 +201,7 @@ def from_header(
     names = order if has_order else sorted(header, key=_numbers_by_value)
     bfloat16 = frozenset(name for name in names if header[name]["dtype"] == "BF16")
     tensors = {name: view(header[name], bytes_of(name)) for name in names}
-    noted = json.loads(metadata.get(_STATISTICS, "{}"))
+    noted = {*json.loads(metadata.get(_STATISTICS, "{}")), *json.loads(metadata.get(_BUFFERS, "[]"))}
     statistics = frozenset(name for name in names if name in noted or _NAME_OF_STATISTIC.search(name))
     return Model(
         tensors,
@@ -195,12 +211,15 @@ def from_header(
         backing=backing,
         pooled=pooled,
         statistics=statistics,
+        extra_state=json.loads(metadata.get(_extra_state.KEY, "{}")),
     )
 
 
 _MODEL = Kind("a safetensors file", rb".{4}\0{4}\{", ".safetensors")
 _ORDER = "wardround.order"
 _TIES = "wardround.tied"
+_PARAMETERS = "wardround.parameters"
+_BUFFERS = "wardround.buffers"
 _STATISTICS = "wardround.statistics"
 _NAME_OF_STATISTIC = re.compile("running_mean|running_var|moving_mean|moving_variance")
 _TYPES = {

@@ -19,6 +19,7 @@ import numpy as np
 
 from ._file import load_model, load_sums, save_model
 from ._link import has_agent
+from ._roles import is_network
 from ._sums import Pooled
 from ._tensors import Weights
 from ._writing import Kind, replacing
@@ -67,8 +68,8 @@ def simulate(
     copied to each site's process with `cloudpickle`, along with the variables that it uses. Or it is a
     command, such as `[sys.executable, "train.py", "{site}"]`.
 
-    `study` is a study file, or a dictionary with the same keys, in which `model` may be the weights
-    themselves. `sites` is by default as many as the study invites. The logs are kept in `dir`, or else in a
+    `study` is a study file, or a dictionary with the same keys, in which `model` may be a network or
+    its weights. `sites` is by default as many as the study invites. The logs are kept in `dir`, or else in a
     temporary folder that stays only if the study fails. With `quiet`, no progress is printed.
     """
     if not (callable(trainer) or isinstance(trainer, list | tuple)):
@@ -103,7 +104,9 @@ def write_study(study: Mapping[str, Any], folder: str | os.PathLike[str]) -> Pat
     It raises `FileExistsError` if the folder has another first model, or a study file that a person wrote.
     """
     keys, folder = dict(study), Path(folder)
-    weights = keys["model"] if isinstance(keys.get("model"), Mapping) else None
+    weights = (
+        keys["model"] if isinstance(keys.get("model"), Mapping) or is_network(keys.get("model")) else None
+    )
     if "model" in keys:
         keys["model"] = os.path.abspath(keys["model"]) if weights is None else "first.safetensors"
     text = "".join(f"{_toml(key)} = {_toml(value)}\n" for key, value in keys.items())

@@ -6,9 +6,7 @@ Every step goes into a sum with a fixed random factor. So a difference shows eve
 from __future__ import annotations
 
 import functools
-import gc
 import math
-import sys
 from collections.abc import Mapping
 from typing import Any
 
@@ -16,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ._file import Model
+from ._roles import living_modules
 from ._tensors import number_type, widen
 from ._update import PIECE_VALUES, WrongShapeError, steps_of
 
@@ -70,8 +69,7 @@ def _buffer_names() -> set[str]:
     Each rank updates its buffers from its own batches, and DDP keeps those of rank 0. A `state_dict` does not
     say which tensors they are, so this searches all objects for the modules.
     """
-    torch = sys.modules.get("torch")
-    modules = [vars(it) for it in gc.get_objects() if issubclass(type(it), torch.nn.Module)] if torch else []
+    modules = [vars(it) for it in living_modules()]
     buffers, parameters = (
         {name for module in modules for name in list(module.get(kind, {}).keys())}
         for kind in ("_buffers", "_parameters")

@@ -11,6 +11,7 @@ import numpy.ma  # NumPy would load this at its first use, which no patient's ti
 from numpy.typing import NDArray
 
 from . import _opaque
+from ._extra_state import values_of
 
 if TYPE_CHECKING:
     import torch
@@ -33,7 +34,8 @@ def to_state_dict(weights: Mapping[str, NDArray[Any]]) -> dict[str, torch.Tensor
             return torch.from_numpy(array.view(np.int16)).view(torch.bfloat16)
         return _opaque.to_torch(array) if _opaque.in_file(array) else torch.from_numpy(array)
 
-    return {name: converted(array) for name, array in arrays.items()}
+    extra_state: dict[str, Any] = values_of(getattr(weights, "extra_state", {}))
+    return {name: converted(array) for name, array in arrays.items()} | extra_state
 
 
 def is_narrow(array: NDArray[Any]) -> bool:
@@ -96,12 +98,12 @@ def find_ties(weights: Mapping[str, Any]) -> dict[str, str]:
     # all the arrays are alive, since a new one may otherwise get the memory of one that was freed.
     alive = list(weights.items())
     first: dict[object, str] = {}
-    places = {name: place for name, value in alive if (place := _place(value))}
+    places = {name: place for name, value in alive if (place := place_in_memory(value))}
     sources = {name: first.setdefault(place, name) for name, place in places.items()}
     return {name: source for name, source in sources.items() if name != source}
 
 
-def _place(value: Any) -> tuple[object, ...] | None:
+def place_in_memory(value: Any) -> tuple[object, ...] | None:
     if is_torch(value) and not value.is_sparse and value.numel():
         return value.device, value.data_ptr(), value.shape, value.stride(), value.dtype
     # A script may well use one NumPy array of zeros as the first value of several tensors.

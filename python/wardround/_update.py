@@ -107,7 +107,7 @@ def _with_ties(model: Model, new: Mapping[str, Any]) -> Mapping[str, Any]:
 def no_update(model: Model, given: Mapping[str, Any]) -> list[Steps]:
     """The update of a script that passes no weights. It must not have trained those that it was `given`."""
     for name, old in model.unfrozen().items():
-        if name in given and not np.array_equal(widen(old), to_array(given[name])):
+        if name in given and not np.array_equal(widen(old), to_array(given[name]), equal_nan=True):
             raise WrongShapeError(f"none were passed, but `{name}` has changed; submit task.weights")
         model.release()
     return update(model, {}, partial=True)
@@ -163,7 +163,15 @@ def _steps(model: Model, name: str, value: Any) -> Steps:
     new = (value if _can_be_cut(value) else to_array(value)).reshape(-1)
     for first in range(0, old.size or 1, PIECE_VALUES):
         piece = slice(first, first + PIECE_VALUES)
-        yield _difference(widen(old[piece]), to_array(new[piece]))
+        before, after = widen(old[piece]), to_array(new[piece])
+        steps = _difference(before, after)
+        if not np.isfinite(steps).all():
+            # Only frozen and local tensors may hold such values, as a mask or a new observer does.
+            steps[(after == before) | (np.isnan(after) & np.isnan(before))] = 0
+            if name not in model.frozen:
+                # The agent takes a local tensor from its new bytes, and not from its steps.
+                steps[np.isfinite(after) & ~np.isfinite(before)] = 0
+        yield steps
         model.release()
 
 

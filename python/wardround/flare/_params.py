@@ -7,6 +7,8 @@ import sys
 from collections.abc import Mapping
 from typing import Any
 
+import numpy as np
+
 from .._adapting import UnsupportedError
 from .._task import Task
 from .._tensors import to_array
@@ -48,5 +50,7 @@ def new_weights(task: Task, params: Mapping[str, Any], *, are_steps: bool) -> di
 
 def _add(old: Any, step: Any) -> Any:
     """A step of an unknown tensor or of the wrong shape is passed on, so that `submit` can name it."""
-    step = to_array(step)
-    return to_array(old) + step.astype("float64") if old is not None and old.shape == step.shape else step
+    if old is None or old.shape != (steps := to_array(step)).shape:
+        return step
+    # The difference of an infinite constant from itself is NaN.
+    return to_array(old) + np.where(np.isfinite(to_array(old)), steps.astype("float64"), 0)

@@ -10,7 +10,7 @@ use std::path::{Component, Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 use wardround_client::Client;
-use wardround_model::{DType, Header, is_pooled, with_default_metadata};
+use wardround_model::{DType, Header, Tensor, is_pooled, with_default_metadata};
 use wardround_program::files::NewFile;
 use wardround_protocol::{Version, weights_in_folder};
 
@@ -25,9 +25,6 @@ const CONFIGURATIONS: [&str; 2] = ["config.json", "adapter_config.json"];
 /// The extensions of configurations, tokenizers, chat templates and a network's own code. Nothing else beside the network is copied,
 /// so that no loader can find the old weights in another format.
 const COPIED: [&str; 8] = ["json", "txt", "model", "spm", "tiktoken", "codes", "jinja", "py"];
-
-/// What `torch.compile` puts before the names of a module's tensors.
-const COMPILED: &str = "_orig_mod.";
 
 #[derive(Deserialize)]
 struct ShardIndex {
@@ -74,25 +71,7 @@ impl Original {
         let weights = draft.path().join(self.name_of_weights());
         download_weights(client, version, &weights, progress).await?;
         let header = header_of(&weights).with_context(trouble)?;
-        ensure!(
-            self.would_find_adapters(&header)?,
-            "the study's PEFT network has tensors that `from_pretrained` loads only under other names; fetch the version \
-             without --like, load it with `load_state_dict`, and call `save_pretrained`"
-        );
-        let is_wrapped = header.layout().tensors().iter().any(|it| it.name.starts_with("base_model.model."));
-        ensure!(
-            !is_wrapped || self.folder.join("adapter_config.json").is_file(),
-            "the study's tensors are those of a PEFT network, so `from_pretrained` would find none of its own; name a folder \
-             that the PEFT network's `save_pretrained` wrote, in place of {}",
-            self.folder.display()
-        );
-        if let Some(prefix) = self.prefix_of_a_wrapper(&header) {
-            bail!(
-                "the study's tensors have `{prefix}` in their names, as those of a wrapped network do, so `from_pretrained` \
-                 would not find them; fetch the version without --like, load it with `load_state_dict`, and call the \
-                 network's `save_pretrained`"
-            );
-        }
+        self.check_that_it_would_load(&header)?;
         let types = float_types(&header);
         for name in names {
             let (from, to) = (self.folder.join(&name), draft.path().join(&name));
@@ -110,48 +89,47 @@ impl Original {
         fs::rename(draft.path(), &out).and_then(|()| fs::File::open(parent)?.sync_all()).with_context(trouble)
     }
 
-    /// PEFT renames tensors as it saves them. It loads a network's own names only if they differ in the word `default`.
-    fn would_find_adapters(&self, version: &Header) -> Result<bool> {
-        let names = |header: &Header| {
-            let plain = |name: &str| name.replace(".default", "").trim_end_matches(".weight").to_owned();
-            BTreeSet::from_iter(header.layout().tensors().iter().map(|it| plain(&it.name)))
+    /// Transformers draws a tensor that it does not find at random, and only warns. So the version must have every tensor
+    /// that this folder has.
+    fn check_that_it_would_load(&self, version: &Header) -> Result<()> {
+        const OTHER_WAY: &str =
+            "fetch the version without --like, load it with `load_state_dict`, and call `save_pretrained`";
+        let folder = self.folder.display();
+        let own = self.headers().with_context(|| {
+            format!("cannot tell which tensors `from_pretrained` needs; name a folder with weights in safetensors in place of {folder}, or {OTHER_WAY}")
+        })?;
+        // PEFT drops the word `default` as it saves an adapter, and loads it with or without.
+        let is_adapter = self.folder.join("adapter_config.json").is_file();
+        let known_as = |tensor: &Tensor| {
+            let plain = tensor.name.replace(".default", "").trim_end_matches(".weight").to_owned();
+            (if is_adapter { plain } else { tensor.name.clone() }, tensor.shape.clone())
         };
-        let (ours, adapter) = (names(version), self.folder.join("adapter_model.safetensors"));
-        let has = |part| ours.iter().any(|name| name.contains(part));
-        let is_injected = has(".base_layer") && !self.folder.join("adapter_config.json").is_file();
-        let has_its_tensors = !adapter.is_file() || names(&header_of(&adapter)?).is_subset(&ours);
-        Ok(has_its_tensors && !is_injected && !has(".modules_to_save"))
+        let ours = BTreeSet::from_iter(version.layout().tensors().iter().map(known_as));
+        let mut needed =
+            own.iter().flat_map(|header| header.layout().tensors()).filter(|it| !is_pooled(&it.name));
+        if let Some(Tensor { name, shape, .. }) = needed.find(|it| !ours.contains(&known_as(it))) {
+            bail!(
+                "{folder} has a tensor `{name}` of shape {shape:?} and the version has none, so `from_pretrained` would load \
+                 a network with random weights. That happens with a wrapped network, such as a compiled one, a classifier on \
+                 a base or one with PEFT adapters. Name a folder that this very network's `save_pretrained` wrote, or {OTHER_WAY}"
+            );
+        }
+        ensure!(
+            !ours.iter().any(|(name, _)| name.contains(".modules_to_save")),
+            "the study's PEFT network has tensors that `from_pretrained` loads only under other names; {OTHER_WAY}"
+        );
+        Ok(())
     }
 
-    /// What `torch.compile` or a module around the network has added to its names. Transformers does load a base's tensors
-    /// behind a prefix, if the network has a head beside them.
-    fn prefix_of_a_wrapper<'a>(&self, version: &'a Header) -> Option<&'a str> {
-        let layout = version.layout();
-        let tensors = || layout.tensors().iter().filter(|it| !is_pooled(&it.name));
-        if tensors().any(|it| it.name.contains(COMPILED)) {
-            return Some(COMPILED);
-        }
-        let own = self.names_of_tensors().ok()?;
-        let has_most_behind = |prefix: &str| {
-            let found = own.iter().filter(|name| layout.position(&format!("{prefix}{name}")).is_some());
-            2 * found.count() > own.len()
-        };
-        if has_most_behind("") {
-            return None;
-        }
-        let matrices = || tensors().filter(|it| it.shape.len() > 1);
-        let first = &matrices().next()?.name;
-        let mut prefixes = first.match_indices('.').map(|(end, _)| &first[..=end]);
-        prefixes.find(|prefix| matrices().all(|it| it.name.starts_with(prefix)) && has_most_behind(prefix))
-    }
-
-    fn names_of_tensors(&self) -> Result<Vec<String>> {
+    /// The header of this folder's weights, or of each of their shards.
+    fn headers(&self) -> Result<Vec<Header>> {
         let weights = weights_in_folder(&self.folder)?;
         if weights.extension().is_some_and(|it| it == "json") {
             let index: ShardIndex = serde_json::from_slice(&fs::read(weights)?)?;
-            return Ok(index.weight_map.into_keys().collect());
+            let shards = BTreeSet::from_iter(index.weight_map.into_values());
+            return shards.into_iter().map(|shard| header_of(&self.folder.join(shard))).collect();
         }
-        Ok(header_of(&weights)?.layout().tensors().iter().map(|it| it.name.clone()).collect())
+        Ok(vec![header_of(&weights)?])
     }
 
     /// Their paths within the folder. Other subfolders stay behind, since they may hold the old weights, or anything else.

@@ -18,7 +18,7 @@ const SAMPLE: usize = 512;
 const FEW: usize = 128;
 
 /// A smaller sample has few if there are this many values for each magnitude. So signs are found from 16 values on.
-const VALUES_PER_MAGNITUDE: usize = 16;
+pub const VALUES_PER_MAGNITUDE: usize = 16;
 
 /// Magnitudes are the same if they agree in this many bits after the leading one, which is about three digits.
 const BITS: u32 = 10;

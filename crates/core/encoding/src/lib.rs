@@ -36,7 +36,7 @@ mod upload;
 
 pub use encoding::Encoding;
 pub use error::{EncodingError, UpdateError};
-pub use few_values::few_valued_tensors;
+pub use few_values::{VALUES_PER_MAGNITUDE, few_valued_tensors};
 pub use floats::peak;
 pub use mean::Mean;
 pub use noised::NoisedEncoding;

@@ -9,7 +9,7 @@
 //! | 4 | The tensor's index among the averaged ones |
 //! | 8 | The index of its first element in that tensor |
 //! | 4 | The number of elements, from 1 to 65,536 |
-//! | 1 | 0 if their new bytes follow, 1 if the blocks of [`compact::round`] do, and 2 if they stay as they are |
+//! | 1 | 0 if their new bytes follow, 1 if the blocks of [`compact::round`] do, 2 if they stay as they are, and 3 if a [`Seed`] of 8 bytes and those blocks follow |
 //! | 4 | The length of what follows |
 
 use std::ops::Range;
@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use wardround_encoding::compact::{self, Damaged};
 
 use crate::header::pieces;
+use crate::unbiased::Seed;
 use crate::{DType, Header, Layout, Model, ModelError, Tensor, WriteRange};
 
 /// Applies a compact step to its parent's file in place, as the step's bytes arrive. It holds at most one piece.
@@ -58,6 +59,7 @@ const MOST_ELEMENTS: usize = wardround_proofs::Layout::MAX_COLUMNS;
 const WHOLE: u8 = 0;
 const ROUNDED: u8 = 1;
 const UNCHANGED: u8 = 2;
+const ROUNDED_WITH_SEED: u8 = 3;
 
 impl StepReader {
     /// `header` is the parent's, in the [view of its averaged tensors](crate::TensorTerms::stepped_header).
@@ -139,13 +141,23 @@ pub(crate) fn elements_in_step(layout: &Layout) -> usize {
     layout.parameters() - layout.ties().map(|(copy, _)| layout.tensors()[copy].elements()).sum::<usize>()
 }
 
-/// Rounds the `change` to a tensor's elements from `first` on, and appends it to `step` as a piece.
-pub(crate) fn write_rounded(tensor: usize, first: usize, change: &mut [f64], error: f64, step: &mut Vec<u8>) {
+/// Rounds the `change` to a tensor's elements from `first` on, and appends it to `step` as a piece. A tensor in half precision
+/// needs the `seed` by which its new values are rounded.
+pub(crate) fn write_rounded(
+    tensor: usize,
+    first: usize,
+    change: &mut [f64],
+    error: f64,
+    seed: Option<Seed>,
+    step: &mut Vec<u8>,
+) {
     let start = step.len();
     step.extend([0; Head::LEN]);
+    step.extend(seed.iter().flat_map(|seed| seed.0.to_le_bytes()));
     compact::round(change, error, step);
     let (elements, body_len) = (first..first + change.len(), step.len() - start - Head::LEN);
-    Head { tensor, elements, content: ROUNDED, body_len }.write(&mut step[start..]);
+    let content = if seed.is_some() { ROUNDED_WITH_SEED } else { ROUNDED };
+    Head { tensor, elements, content, body_len }.write(&mut step[start..]);
 }
 
 /// Appends a piece to `step` that turns the `old` bytes of these elements into the `new` ones.
@@ -165,7 +177,8 @@ impl Head {
         let (len, content, body_len) =
             (bytes.get_u32_le() as usize, bytes.get_u8(), bytes.get_u32_le() as usize);
         let room = layout.tensors().get(tensor).ok_or(Damaged)?.elements().saturating_sub(first);
-        let fits = (1..=room.min(MOST_ELEMENTS)).contains(&len) && body_len <= compact::most_bytes(len);
+        let fits = (1..=room.min(MOST_ELEMENTS)).contains(&len)
+            && body_len <= size_of::<Seed>() + compact::most_bytes(len);
         if fits { Ok(Self { tensor, elements: first..first + len, content, body_len }) } else { Err(Damaged) }
     }
 
@@ -173,12 +186,18 @@ impl Head {
     pub fn apply(&self, mut body: &[u8], dtype: DType, values: &mut [u8]) -> Result<(), Damaged> {
         match self.content {
             WHOLE => values.copy_from_slice(body.split_off(..values.len()).ok_or(Damaged)?),
-            ROUNDED => {
+            ROUNDED | ROUNDED_WITH_SEED => {
+                let seed = (self.content == ROUNDED_WITH_SEED).then(|| body.try_get_u64_le().map(Seed));
+                let seed = seed.transpose().map_err(|_| Damaged)?;
                 let (mut change, mut old) = ([0.0; compact::BLOCK], Vec::new());
-                for block in values.chunks_mut(compact::BLOCK * dtype.size()) {
+                let firsts = self.elements.clone().step_by(compact::BLOCK);
+                for (block, first) in values.chunks_mut(compact::BLOCK * dtype.size()).zip(firsts) {
                     let change = &mut change[..block.len() / dtype.size()];
                     compact::read(&mut body, change)?;
                     (*block).clone_into(&mut old);
+                    if let Some(seed) = seed {
+                        dtype.round_without_bias(&old, change, first, seed);
+                    }
                     dtype.add(&old, change, block);
                 }
             }

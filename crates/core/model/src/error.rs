@@ -2,6 +2,7 @@
 
 use safetensors::SafeTensorError;
 
+use crate::Layout;
 use crate::layout::STATISTICS_KEY;
 use crate::ties::TIES_KEY;
 
@@ -28,10 +29,13 @@ pub enum ModelError {
     #[error("tensor `{name}` needs {expected} bytes but has {found}; check its shape and type")]
     WrongSize { name: String, expected: usize, found: usize },
     #[error(
-        "tensor `{name}` holds NaN or infinity; initialize it with finite values, or leave it out of the \
-         model if it is a constant such as an attention mask"
+        "tensor `{name}` holds NaN or infinity, which cannot be averaged. Freeze constants, such as an attention mask, as in \
+         `frozen = {patterns}`. For observers of quantization, run one batch through the network before you save it, or \
+         let each site keep its own with `local = {observers}`. Give any other tensor finite values"
     )]
-    NotFinite { name: String },
+    NotFinite { name: String, patterns: String, observers: String },
+    #[error("`{key}` in the file's metadata must be a JSON list of tensors' names; correct it or remove it")]
+    Names { key: &'static str },
     #[error(
         "`{STATISTICS_KEY}` in the file's metadata must be a JSON object that gives tensors' names the values \
          \"mean\", \"variance\" or \"possible_variance\" ({0}); correct it or remove it"
@@ -54,4 +58,21 @@ pub enum ModelError {
     SplitTie { copy: String, original: String },
     #[error(transparent)]
     Step(#[from] wardround_encoding::compact::Damaged),
+}
+
+impl ModelError {
+    /// For the tensors of `layout` with these `names`, of which there is at least one.
+    pub(crate) fn not_finite(layout: &Layout, names: &[&str]) -> Self {
+        // PyTorch keeps what follows from an observer's range in a module around it.
+        let modules = names.iter().flat_map(|name| name.match_indices('.').map(|(end, _)| &name[..=end]));
+        let derived = modules.filter_map(|module| {
+            let tensor =
+                |ending| Some(layout.tensors()[layout.position(&format!("{module}{ending}"))?].name.as_str());
+            Some([tensor("scale")?, tensor("zero_point")?])
+        });
+        let observers = Vec::from_iter(derived.flatten().chain(names.iter().copied()));
+        let [patterns, observers] =
+            [names, &observers].map(|names| format!("{:?}", layout.patterns_for(names)));
+        Self::NotFinite { name: names[0].into(), patterns, observers }
+    }
 }

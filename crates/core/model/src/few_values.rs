@@ -7,13 +7,13 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
-use wardround_encoding::{Trained, few_valued_tensors};
+use wardround_encoding::{Trained, VALUES_PER_MAGNITUDE, few_valued_tensors};
 use wardround_plan::Tensors;
 use zeroize::Zeroizing;
 
 use crate::limits::{matches, round_up};
 use crate::twins::{Twin, Twins};
-use crate::{Base, Change, Layout, Update, UpdateLimits};
+use crate::{Base, Change, Layout, Tensor, Update, UpdateLimits};
 
 /// The charter's terms for tensors with few values.
 #[derive(Clone, Copy)]
@@ -93,6 +93,15 @@ impl Blur<'_> {
         self.obstacle(base, update, index, update.changes()[index].peak()).is_none()
     }
 
+    /// Whether the charter allows blurring this tensor, and it has enough elements for its values to count as few.
+    pub fn may_apply_to(self, tensor: &Tensor) -> bool {
+        tensor.elements() >= VALUES_PER_MAGNITUDE && self.names(tensor)
+    }
+
+    fn names(self, tensor: &Tensor) -> bool {
+        self.patterns.iter().any(|pattern| matches(pattern, &tensor.name))
+    }
+
     /// A pattern that matches no tensor, which is most likely a misspelling.
     pub fn unused_pattern(self, layout: &Layout) -> Option<String> {
         let is_unused = |pattern: &&String| !layout.tensors().iter().any(|it| matches(pattern, &it.name));
@@ -123,7 +132,7 @@ impl Blur<'_> {
         };
         if base.old_values_and_steps(index, update).all(is_whole) {
             Some(Obstacle::WholeNumbers)
-        } else if !self.patterns.iter().any(|pattern| matches(pattern, &tensor.name)) {
+        } else if !self.names(tensor) {
             Some(Obstacle::NotNamed)
         } else if reach > self.limits.of(tensor).into() {
             Some(Obstacle::NoRoom { suggested_limit: round_up(2.0 * reach as f32) })
@@ -138,7 +147,7 @@ impl Blur<'_> {
 /// Added noise that is the same in two attempts would cancel in their difference, and leave the few values again. Here the
 /// noise cancels only where the value does too.
 ///
-/// In a vector that may be a running variance, the factor stays so near to 1 that no element is taken below zero.
+/// In a buffer, which may be a kind of variance, the factor stays so near to 1 that no element is taken below zero.
 fn multiply(change: &mut Change, base: &Base, index: usize, key: &[u8; 32]) {
     let tensor = &base.layout().tensors()[index];
     let (name, mut olds) = (&tensor.name, vec![f64::INFINITY; PIECE.min(change.len())]);
@@ -151,7 +160,7 @@ fn multiply(change: &mut Change, base: &Base, index: usize, key: &[u8; 32]) {
     };
     for first in (0..change.len()).step_by(PIECE) {
         random.fill(words.as_flattened_mut().as_flattened_mut());
-        if tensor.needs_exact_elements() {
+        if tensor.needs_exact_elements() || tensor.is_buffer {
             base.read(index, first, &mut olds[..PIECE.min(change.len() - first)]);
         }
         match change {

@@ -40,12 +40,9 @@ impl Model {
         Self::parse(safetensors::serialize(views.collect::<Result<Vec<_>, ModelError>>()?, None)?)
     }
 
-    /// Refuses NaN and infinity. Only a study's first model needs this: a step never makes either.
+    /// See [`Header::check_finite`].
     pub fn check_finite(&self) -> Result<(), ModelError> {
-        match self.tensors().find(|(tensor, data)| !tensor.dtype.all_finite(data)) {
-            Some((tensor, _)) => Err(ModelError::NotFinite { name: tensor.name.clone() }),
-            None => Ok(()),
-        }
+        self.header.check_finite(&mut &self.bytes[..])
     }
 
     pub fn layout(&self) -> &Layout {

@@ -12,9 +12,9 @@ use bytes::Bytes;
 
 use crate::file::file_type;
 use crate::header::{Entries, METADATA, header_bytes, pieces};
-use crate::layout::STATISTICS_KEY;
+use crate::layout::{BUFFERS_KEY, STATISTICS_KEY};
 use crate::ties::TIES_KEY;
-use crate::{Base, BaseError, Header, Model, ModelError, ReadRange, Stored, Tensor};
+use crate::{Base, BaseError, Header, Model, ModelError, ReadRange, Stored, Tensor, TensorTerms};
 
 /// Ranges of other files, one after the other.
 #[derive(Default)]
@@ -35,7 +35,7 @@ impl Base {
             let entries = shard.entries()?.0.remove(METADATA).unwrap_or_default();
             for (key, value) in entries.as_object().into_iter().flatten() {
                 let kept = metadata.entry(key.clone()).or_insert_with(|| value.clone());
-                if kept != value && [TIES_KEY, STATISTICS_KEY].contains(&key.as_str()) {
+                if kept != value && [TIES_KEY, STATISTICS_KEY, BUFFERS_KEY].contains(&key.as_str()) {
                     return Err(ModelError::ShardsDisagree { key: key.clone() }.into());
                 }
             }
@@ -50,12 +50,12 @@ impl Base {
         file_of(Entries::from([(METADATA.into(), metadata)]), tensors)
     }
 
-    /// Refuses NaN and infinity, which no step ever makes. It also refuses a tie between tensors that differ, as release
-    /// 0.3.0 could note.
-    pub fn check_values(&self) -> Result<(), BaseError> {
+    /// Refuses NaN and infinity in the tensors that steps change. It also refuses a tie between tensors that differ, as
+    /// release 0.3.0 could note.
+    pub fn check_values(&self, terms: &TensorTerms) -> Result<(), BaseError> {
         let file = &mut &**self.file();
         let header = Header::read(file, self.file().size() as usize)?;
-        header.check_finite(file)?;
+        terms.stepped_header(header.clone()).check_finite(file)?;
         for (copy, source) in header.layout().ties() {
             for (ours, theirs) in
                 pieces(header.bytes_of_tensor(copy)).zip(pieces(header.bytes_of_tensor(source)))
@@ -80,8 +80,30 @@ impl Base {
         }
     }
 
-    /// Two tensors of this view that are equal, but are not noted as a copy and its source. Constants do not count, since
-    /// many layers start as the same one. `matters` compares the two tensors' kinds.
+    /// Two tensors of this view that hold the same constant equally often, and are not noted as a copy and its source. A
+    /// network's own parameters do not count, since `save_model` has seen which of them share their memory.
+    pub fn possible_tie_of_constants(&self) -> Result<Option<[String; 2]>, BaseError> {
+        let (parameters, mut seen) = (self.noted_parameters()?, BTreeMap::new());
+        for (tensor, range) in self.tensors().filter(|(it, _)| it.dtype.is_float() && it.copy_of.is_none()) {
+            let (mut first, mut varies) = (None, false);
+            self.file().visit(range, &mut |piece| {
+                let first = first.get_or_insert_with(|| piece[..tensor.dtype.size()].to_vec());
+                varies = varies || piece.chunks(first.len()).any(|value| value != first);
+            })?;
+            let is_seen =
+                |it: &Tensor| it.is_buffer && !parameters.is_empty() || parameters.contains(&it.name);
+            if let Some(constant) = first.filter(|_| !varies)
+                && let Some(source) = seen.insert((constant, tensor.elements()), tensor)
+                && !(is_seen(tensor) && is_seen(source))
+            {
+                return Ok(Some([tensor.name.clone(), source.name.clone()]));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Two tensors of this view that are equal and no constants, but are not noted as a copy and its source. `matters`
+    /// compares the two tensors' kinds.
     pub fn possible_tie(
         &self,
         matters: impl Fn(&Tensor, &Tensor) -> bool,
@@ -149,10 +171,6 @@ impl Base {
             self.entries()?.0.into_iter().filter(|(key, _)| key == METADATA).collect(),
             added.chain(own).collect(),
         )
-    }
-
-    pub(crate) fn has_metadata(&self, key: &str) -> Result<bool, BaseError> {
-        Ok(self.entries()?.0.get(METADATA).is_some_and(|entries| entries.get(key).is_some()))
     }
 
     /// This entry of the file's metadata.

@@ -1,13 +1,13 @@
 //! What can be said of a model's file without holding it in memory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use safetensors::tensor::Metadata;
 use safetensors::{Dtype, SafeTensorError};
 
 pub(crate) use crate::header_text::METADATA;
-use crate::layout::{STATISTICS_KEY, Statistic};
+use crate::layout::{BUFFERS_KEY, STATISTICS_KEY, Statistic};
 use crate::ties::{self, TIES_KEY};
 use crate::{DType, Layout, ModelError, Opaque, ReadRange, Tensor, header_text};
 
@@ -106,17 +106,19 @@ impl Header {
         Ok(())
     }
 
-    /// Like [`Model::check_finite`](crate::Model::check_finite).
+    /// Refuses NaN and infinity in the tensors of this view.
     pub fn check_finite<R: ReadRange>(&self, file: &mut R) -> Result<(), R::Error> {
+        let mut names = Vec::new();
         for index in self.file_order() {
             let tensor = &self.layout.tensors()[index];
             for piece in pieces(self.ranges[index].clone()) {
                 if !tensor.dtype.all_finite(&file.read(piece)?) {
-                    return Err(ModelError::NotFinite { name: tensor.name.clone() }.into());
+                    names.push(tensor.name.as_str());
+                    break;
                 }
             }
         }
-        Ok(())
+        if names.is_empty() { Ok(()) } else { Err(ModelError::not_finite(&self.layout, &names).into()) }
     }
 
     pub(crate) fn of(metadata: &Metadata, data_start: usize) -> Result<Self, ModelError> {
@@ -125,14 +127,17 @@ impl Header {
         let notes = metadata.metadata().as_ref().and_then(|entries| entries.get(STATISTICS_KEY));
         let notes: BTreeMap<String, Statistic> =
             serde_json::from_str(notes.map_or("{}", String::as_str)).map_err(ModelError::Statistics)?;
+        let buffers = metadata.metadata().as_ref().and_then(|entries| entries.get(BUFFERS_KEY));
+        let buffers: BTreeSet<String> = serde_json::from_str(buffers.map_or("[]", String::as_str))
+            .map_err(|_| ModelError::Names { key: BUFFERS_KEY })?;
         let (mut tensors, mut ranges) =
             (Vec::with_capacity(entries.len()), Vec::with_capacity(entries.len()));
         for (name, info) in entries {
             let Some(&(dtype, _)) = TYPES.iter().find(|(_, theirs)| *theirs == info.dtype) else {
                 return Err(ModelError::UnsupportedType { name, dtype: info.dtype.to_string() });
             };
-            let noted = notes.get(&name).copied();
-            tensors.push(Tensor { name, shape: info.shape.clone(), dtype, noted, copy_of: None });
+            let (noted, is_buffer) = (notes.get(&name).copied(), buffers.contains(&name));
+            tensors.push(Tensor { name, shape: info.shape.clone(), dtype, noted, is_buffer, copy_of: None });
             ranges.push(data_start + info.data_offsets.0..data_start + info.data_offsets.1);
         }
         if let Some(text) = metadata.metadata().as_ref().and_then(|entries| entries.get(TIES_KEY)) {

@@ -1,6 +1,6 @@
 //! How far one site may move the model in one round, as the alliance's root signs it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -40,6 +40,9 @@ const COUNTER_LIMIT: f32 = (1 << f32::MANTISSA_DIGITS) as f32;
 
 /// A message names this many tensors, and counts the rest.
 const MOST_NAMED: usize = 5;
+
+/// A suggested line has up to this many whole names. Beyond that it has patterns where it can.
+const MOST_SPELLED_OUT: usize = 24;
 
 /// A suggested limit is at least this many times the step that one site took, since sites and rounds differ.
 const ROOM_FOR_WEIGHTS: f32 = 2.0;
@@ -141,6 +144,24 @@ impl UpdateLimits {
     fn pattern_of(&self, tensor: &Tensor) -> Option<&str> {
         let matching = self.by_name.keys().filter(|pattern| applies(pattern, tensor));
         matching.max_by_key(|pattern| pattern.len()).map(String::as_str)
+    }
+}
+
+impl Layout {
+    /// A short list of patterns that match just the tensors with these `names`, for a line that a message suggests.
+    pub fn patterns_for(&self, names: &[&str]) -> Vec<String> {
+        let mut unnamed_endings = BTreeSet::new();
+        let ending = |name: &'_ str| Some(format!("*.{}", name.rsplit_once('.')?.1));
+        let named = BTreeSet::from_iter(names.iter().copied());
+        for tensor in self.tensors().iter().filter(|it| !named.contains(it.name.as_str())) {
+            unnamed_endings.extend(ending(&tensor.name));
+        }
+        let pattern = |name: &&str| {
+            let shared =
+                ending(name).filter(|it| names.len() > MOST_SPELLED_OUT && !unnamed_endings.contains(it));
+            shared.unwrap_or_else(|| (*name).to_owned())
+        };
+        BTreeSet::from_iter(names.iter().map(pattern)).into_iter().collect()
     }
 }
 

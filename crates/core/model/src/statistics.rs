@@ -65,6 +65,18 @@ impl Base {
         if notes == self.notes() { Ok(self) } else { self.with_notes(&notes) }
     }
 
+    /// Drops what shapes and values suggest of the tensors that are no buffers, once the study has declared all of those.
+    pub(crate) fn without_statistics_among_parameters(self) -> Result<Self, BaseError> {
+        let mut notes = self.stated_or_found()?;
+        self.check_reads()?;
+        let (found, is_stated) = (notes.len(), self.metadata(STATISTICS_KEY)?.is_some());
+        notes.retain(|name, note| {
+            is_stated && *note != Statistic::PossibleVariance
+                || self.tensor(name).is_some_and(|it| it.is_buffer)
+        });
+        if notes.len() == found { Ok(self) } else { self.with_notes(&notes) }
+    }
+
     /// The counters of batches that follow the variances of numbered layers. Their names do not show what they are.
     pub fn numbered_counters(&self) -> impl Iterator<Item = &Tensor> {
         let variances = self.layout().tensors().iter().filter(|it| it.noted == Some(Statistic::Variance));
@@ -74,7 +86,13 @@ impl Base {
     }
 
     fn stated_or_found(&self) -> Result<BTreeMap<String, Statistic>, BaseError> {
-        Ok(if self.has_metadata(STATISTICS_KEY)? { self.notes() } else { find(self) })
+        if self.metadata(STATISTICS_KEY)?.is_some() {
+            return Ok(self.notes());
+        }
+        let (parameters, mut found) = (self.noted_parameters()?, find(self));
+        found
+            .retain(|name, _| !parameters.contains(name) || self.tensor(name).is_some_and(|it| it.is_buffer));
+        Ok(found)
     }
 
     fn notes(&self) -> BTreeMap<String, Statistic> {
@@ -111,18 +129,8 @@ impl Header {
         if layout.tensors().iter().any(|it| it.noted.is_some()) {
             return self;
         }
-        let ends_a_layer = |tensor: &Tensor| {
-            let at = |offset| neighbour(layout, &tensor.name, offset);
-            let alike_before =
-                (1_i64..).take_while(|back| at(-back).is_some_and(|it| it.shape == tensor.shape));
-            let alike_before = alike_before.count();
-            // A list without counters has a layer's scale, shift and mean before its variance.
-            is_vector(tensor)
-                && alike_before >= if at(1).is_some_and(is_counter) { 1 } else { 3 }
-                && at(1).is_none_or(|next| next.shape != tensor.shape || is_counter(next))
-        };
         let noted = |it: &Tensor| Tensor {
-            noted: ends_a_layer(it).then_some(Statistic::PossibleVariance),
+            noted: ends_a_layer(layout, it).then_some(Statistic::PossibleVariance),
             ..it.clone()
         };
         Self { layout: Layout::new(layout.tensors().iter().map(noted).collect()), ..self }
@@ -134,6 +142,24 @@ impl Layout {
     pub fn lacks_running_means(&self) -> bool {
         let statistics = || self.tensors().iter().filter(|it| it.is_statistic());
         2 * statistics().filter(|it| it.is_variance()).count() > statistics().count()
+    }
+
+    /// The names of the vectors that are known to be running variances.
+    pub fn variances(&self) -> impl Iterator<Item = &str> {
+        self.tensors().iter().filter(|it| it.is_variance()).map(|tensor| tensor.name.as_str())
+    }
+
+    /// The likely running mean of the tensor with this name, if that looks like a variance. Only a message may use this.
+    pub fn likely_mean_of(&self, variance: &str) -> Option<&str> {
+        let tensor = &self.tensors()[self.position(variance)?];
+        let renamed = ["variance", "var"].into_iter().find_map(|word| {
+            let (before, after) = variance.rsplit_once(word)?;
+            Some(&self.tensors()[self.position(&format!("{before}mean{after}"))?])
+        });
+        let mean = renamed
+            .or_else(|| neighbour(self, variance, -1).filter(|_| ends_a_layer(self, tensor)))
+            .filter(|it| it.shape == tensor.shape)?;
+        Some(&mean.name)
     }
 
     /// The names of the vectors that may be either running variances or trained.
@@ -248,6 +274,16 @@ fn numbered_layer<'a>(model: &'a Base, name: &str) -> Option<Layer<'a>> {
     (has_counter || is_new).then_some(Layer { scale, mean, variance })
 }
 
+/// Whether a numbered tensor stands where a layer of batch normalization has its variance.
+fn ends_a_layer(layout: &Layout, tensor: &Tensor) -> bool {
+    let at = |offset| neighbour(layout, &tensor.name, offset);
+    let alike_before = (1_i64..).take_while(|back| at(-back).is_some_and(|it| it.shape == tensor.shape));
+    // A list without counters has a layer's scale, shift and mean before its variance.
+    is_vector(tensor)
+        && alike_before.count() >= if at(1).is_some_and(is_counter) { 1 } else { 3 }
+        && at(1).is_none_or(|next| next.shape != tensor.shape || is_counter(next))
+}
+
 /// The tensor whose name is this one's, with `offset` added to the number at its end.
 fn neighbour<'a>(layout: &'a Layout, name: &str, offset: i64) -> Option<&'a Tensor> {
     let prefix = without_number(name);
@@ -270,7 +306,7 @@ fn is_counter(tensor: &Tensor) -> bool {
     !tensor.dtype.is_float() && tensor.elements() == 1
 }
 
-fn has_telling_name(tensor: &Tensor) -> bool {
+pub(crate) fn has_telling_name(tensor: &Tensor) -> bool {
     const TRAINED: [&str; 6] = ["weight", "bias", "gamma", "beta", "scale", "kernel"];
     let name = tensor.name.trim_end_matches(":0");
     tensor.statistic().is_some() || TRAINED.iter().any(|ending| name.ends_with(ending))

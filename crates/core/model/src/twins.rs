@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use crate::unbiased::scramble;
 use crate::{Base, Update};
 
 /// Finds the twins in one update. It reads a tensor at most once, and only if another has as many elements.
@@ -81,7 +82,7 @@ impl<'a> Twins<'a> {
             for (sketch, place) in
                 [(&mut all.plain, place), (&mut all.transposed, turned.place_in_other(place))]
             {
-                let signs = scramble(place);
+                let signs = scramble(place as u64);
                 for (sums, value) in sketch.iter_mut().zip([old + step, step]) {
                     for (bit, sum) in sums.iter_mut().enumerate() {
                         *sum += if signs >> bit & 1 == 0 { value } else { -value };
@@ -112,12 +113,4 @@ impl Twin {
     pub fn place_in_other(self, place: usize) -> usize {
         self.transposed.map_or(place, |[rows, columns]| place % columns * rows + place / columns)
     }
-}
-
-/// Bits that look random, by the finalizer of SplitMix64.
-fn scramble(place: usize) -> u64 {
-    let mut bits = (place as u64).wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    bits = (bits ^ bits >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    bits = (bits ^ bits >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-    bits ^ bits >> 31
 }

@@ -105,7 +105,7 @@ fn a_tied_copy_is_not_sent_and_stays_equal_to_its_source() {
         4 * compact_step.len() < next.model.len()
             && base.after_compact_step(&compact_step).unwrap() == next.model
     );
-    wardround_model::Base::from(Model::parse(next.model).unwrap()).check_values().unwrap();
+    wardround_model::Base::from(Model::parse(next.model).unwrap()).check_values(&Default::default()).unwrap();
 }
 
 proptest! {

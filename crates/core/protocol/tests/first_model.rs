@@ -206,7 +206,7 @@ fn equal_tensors_need_an_answer_on_their_tie_if_the_study_would_drive_them_apart
     let sign = |keys: String| first_model(folder.path(), "copies", &keys);
     assert_eq!(sign(String::new()).unwrap().bytes(), given.bytes());
     for table in [
-        "[optimizer]\nlearning_rate = 3.0",
+        "buffers = []\n[optimizer]\nlearning_rate = 3.0",
         "[privacy]\nunit = 'hospital'\nepsilon = 8\ndelta = 1e-6\nclip = 1.0",
     ] {
         assert!(sign(table.into()).unwrap_err().contains(r#"tied = { "b.weight" = "a.weight" }"#));
@@ -214,7 +214,9 @@ fn equal_tensors_need_an_answer_on_their_tie_if_the_study_would_drive_them_apart
         let noted = sign(format!("tied = {{ 'b.weight' = 'a.weight' }}\n{table}")).unwrap();
         assert!(String::from_utf8_lossy(noted.bytes()).contains(r#"{\"b.weight\":\"a.weight\"}"#));
         assert!(sign(format!("tied = {{}}\nfrozen = ['b.*']\n{table}")).is_ok());
-        assert!(sign(format!("frozen = ['*.weight']\n{table}")).is_ok());
+        let constants = sign(format!("frozen = ['*.weight']\n{table}")).unwrap_err();
+        assert!(constants.contains(r#"tied = { "b.bias" = "a.bias" }"#), "{constants}");
+        assert!(sign(format!("frozen = ['*.weight', 'a.*']\ntied = {{}}\n{table}")).is_ok());
     }
     for key in ["frozen", "local", "trainable"] {
         assert!(sign(format!("{key} = ['b.*']")).unwrap_err().contains("match only one of them"));
@@ -247,10 +249,12 @@ fn a_transpose_or_a_slice_needs_an_answer_too() {
         let model = Model::from_tensors([other, matrix("w", SIDE, SIDE, |row, column| row * SIDE + column)]);
         fs::write(folder.path().join("parts"), model.unwrap().bytes()).unwrap();
         let sign = |keys| first_model(folder.path(), "parts", keys);
-        let question = sign("[optimizer]\nlearning_rate = 3.0").err();
+        let question = sign("buffers = []\n[optimizer]\nlearning_rate = 3.0").err();
         assert_eq!(question.map(|it| it.contains("a transpose or a slice")), is_tied.then_some(true));
         assert!(!has_equal_size || sign("frozen = ['a']").unwrap_err().contains("match only one of them"));
-        assert!(sign("").is_ok() && sign("tied = {}\n[optimizer]\nlearning_rate = 3.0").is_ok());
+        assert!(
+            sign("").is_ok() && sign("tied = {}\nbuffers = []\n[optimizer]\nlearning_rate = 3.0").is_ok()
+        );
     }
 }
 
@@ -269,4 +273,75 @@ fn a_numbered_counter_of_batches_needs_a_limit_before_the_study_is_signed() {
     fs::write(&path, fs::read_to_string(&path).unwrap().replace("max_abs_update = 1.0", advice)).unwrap();
     assert!(StudyFile::load(&path).unwrap().define(Time(0)).is_ok());
     assert!(first_model(folder.path(), "flower", "frozen = ['4']").is_ok());
+}
+
+/// Signs a model of these vectors, whose file has these notes. The error is the refusal.
+fn sign_vectors(tensors: &[(&str, f32)], notes: &[(&str, &str)], keys: &str) -> Result<Model, String> {
+    let folder = tempfile::tempdir().unwrap();
+    let vector =
+        |&(name, value): &(&str, f32)| (Tensor::new(name, [2], DType::F32), value.to_le_bytes().repeat(2));
+    let mut file = Model::from_tensors(tensors.iter().map(vector)).unwrap().bytes().to_vec();
+    for (key, names) in notes {
+        file = wardround_model::with_default_metadata(&file, &format!("wardround.{key}"), names)
+            .unwrap()
+            .unwrap();
+    }
+    fs::write(folder.path().join("first"), file).unwrap();
+    first_model(folder.path(), "first", keys)
+}
+
+#[test]
+fn a_server_optimizer_needs_to_be_told_which_tensors_are_trained() {
+    let tensors = [("a.weight", -1.0), ("b.weight", -2.0), ("b.average", -3.0)];
+    let trained = |notes: &[_], keys: &str| {
+        let model = sign_vectors(&tensors, notes, &format!("{keys}\noptimizer.name = 'FedAdam'"))?;
+        Ok::<_, String>(model.layout().tensors().iter().filter(|it| it.is_trained()).count())
+    };
+    assert!(trained(&[], "").unwrap_err().contains(r#"`buffers = ["b.average"]`"#));
+    assert_eq!([trained(&[], "buffers = []"), trained(&[], "buffers = ['b.*']")], [Ok(3), Ok(1)]);
+    assert!(trained(&[], "buffers = ['c']").unwrap_err().contains("in buffers, `c` matches no tensor"));
+    let partly = [("parameters", r#"["a.weight"]"#), ("buffers", r#"["b.weight"]"#)];
+    assert!(trained(&partly, "").unwrap_err().contains(r#"open for ["b.average"]"#));
+    assert_eq!(trained(&partly, "buffers = ['b.average']"), Ok(1));
+    assert!(
+        trained(&partly, "frozen = ['b.average']").is_ok() && trained(&[], "trainable = ['a.*']").is_ok()
+    );
+    assert!(trained(&[("buffers", "b")], "").unwrap_err().contains("a JSON list"));
+    assert!(sign_vectors(&tensors, &[], "").is_ok());
+    let amendable = "amendable.optimizer.learning_rate = [0.5, 1.0]";
+    assert!(sign_vectors(&tensors, &[], amendable).unwrap_err().contains("buffers = "));
+}
+
+#[test]
+fn under_an_optimizer_only_the_declaration_makes_a_numbered_tensor_a_statistic() {
+    let layer = [("0", 1.0), ("1", 0.0), ("2", 0.0), ("3", 1.0)];
+    let sign = |keys: &str| sign_vectors(&layer, &[], &format!("{keys}\noptimizer.name = 'FedAvgM'"));
+    assert!(sign("").unwrap_err().contains(r#"`buffers = ["2", "3"]`"#));
+    assert!(sign("buffers = ['2', '3']").unwrap().layout().variances().eq(["3"]));
+    assert!(sign("buffers = []").unwrap().layout().tensors().iter().all(Tensor::is_trained));
+}
+
+#[test]
+fn noise_needs_the_running_variances_to_be_local_or_frozen() {
+    let layer = [("bn.weight", 2.0), ("bn.running_mean", 0.0), ("bn.running_var", 1.0)];
+    let noise = "privacy = { unit = 'hospital', epsilon = 8, delta = 1e-6, clip = 1.0 }";
+    let names = r#"["bn.running_mean", "bn.running_var"]"#;
+    let error = sign_vectors(&layer, &[], noise).unwrap_err();
+    for line in ["local", "frozen"].map(|key| format!("{key} = {names}")) {
+        assert!(error.contains(&line), "{error}");
+        assert!(sign_vectors(&layer, &[], &format!("{line}\n{noise}")).is_ok());
+    }
+}
+
+#[test]
+fn only_tensors_that_are_not_averaged_may_hold_infinity() {
+    let tensors = [("w", 1.0), ("mask", f32::NEG_INFINITY), ("least", f32::INFINITY)];
+    assert!(sign_vectors(&tensors, &[], "").unwrap_err().contains(r#"`frozen = ["least", "mask"]`"#));
+    assert!(sign_vectors(&tensors, &[], "frozen = ['mask']").unwrap_err().contains(r#"`local = ["least"]`"#));
+    assert!(sign_vectors(&tensors, &[], "frozen = ['mask']\nlocal = ['least']").is_ok());
+}
+
+#[test]
+fn an_empty_list_of_trainable_tensors_is_refused() {
+    assert!(sign_vectors(&[("w", 1.0)], &[], "trainable = []").unwrap_err().contains("would train nothing"));
 }

@@ -28,6 +28,7 @@ colluders = 1
 expected_training_s = 600
 max_abs_update = 1.0
 max_samples = 1000
+buffers = []
 [optimizer]
 name = "fedadam"
 [target]

@@ -48,7 +48,8 @@ impl RangeUnmasker {
         };
         let header = if charter.is_v1() { header.with_numbered_variances() } else { header };
         let header = if is_scoring { header.only(|_| false) } else { charter.tensors.stepped_header(header) };
-        let step = ServerStep::new(optimizer, header, state.as_ref().map(ModelFile::len))?;
+        let step = ServerStep::new(optimizer, header, state.as_ref().map(ModelFile::len))?
+            .after_version(version.number);
         Ok(Arc::new(Base { version, step, model, state }))
     }
 }

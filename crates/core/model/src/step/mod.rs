@@ -29,6 +29,7 @@ use crate::compact::{Form, forms, write_rounded, write_whole};
 use crate::copies::CopyError;
 use crate::moments::{Spread, StateLayout, store};
 use crate::statistics::Floor;
+use crate::unbiased::Seed;
 use crate::{Copies, Header, Layout, Optimizer, ReadRange, Tensor, is_pooled};
 
 /// Steps one version. Tensors that are not [trained](Tensor::is_trained) get the plain mean.
@@ -38,6 +39,7 @@ pub struct ServerStep {
     averaged: Header,
     places: Places,
     old_state: StateLayout,
+    seed: Seed,
 }
 
 /// Readers of the version that the sites trained on, and of the state that was saved with it. Without a state, the
@@ -121,7 +123,13 @@ impl ServerStep {
             places: Places::new(header.layout()),
             header,
             old_state: old_state.ok_or(StepError::StateLength { expected, found })?,
+            seed: Seed::after_version(0),
         })
+    }
+
+    /// The same step for a parent with this number, on which the rounding to half precision depends. The default is 0.
+    pub fn after_version(self, number: u64) -> Self {
+        Self { seed: Seed::after_version(number), ..self }
     }
 
     pub fn header(&self) -> &Header {
@@ -207,7 +215,10 @@ impl ServerStep {
                 return Err(not_finite());
             }
             match form {
-                Form::Rounded { error } => write_rounded(index, first, &mut change, error, &mut step),
+                Form::Rounded { error } => {
+                    let seed = tensor.dtype.is_half().then_some(self.seed);
+                    write_rounded(index, first, &mut change, error, seed, &mut step);
+                }
                 Form::Whole => {
                     let old = read(&mut parent.model, self.header.bytes_of(index, elements.clone()))?;
                     if let Some(floor) = floor {
@@ -221,7 +232,10 @@ impl ServerStep {
                                 .ok_or(StepError::Misfit)?,
                         ),
                         None if is_pooled(&tensor.name) => new = tensor.dtype.bytes_of(mean),
-                        None => tensor.dtype.add(&old, &change, &mut new),
+                        None => {
+                            tensor.dtype.round_without_bias(&old, &mut change, first, self.seed);
+                            tensor.dtype.add(&old, &change, &mut new);
+                        }
                     }
                     if !tensor.dtype.all_finite(&new) {
                         return Err(not_finite());

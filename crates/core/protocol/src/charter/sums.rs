@@ -63,10 +63,14 @@ impl Charter {
 
     /// Whether neither the server's optimizer nor noise can change the mean of the updates.
     pub(crate) fn steps_by_the_plain_mean(&self) -> bool {
-        self.hyperparameters.optimizer == Optimizer::default()
-            && !self.hyperparameters.amendable.contains_key("optimizer.learning_rate")
-            && self.schedule.is_none()
-            && self.privacy.is_none()
+        !self.has_server_optimizer() && self.privacy.is_none()
+    }
+
+    /// Whether a trained tensor's step is, or may become, anything but the mean itself.
+    pub(crate) fn has_server_optimizer(&self) -> bool {
+        self.hyperparameters.optimizer != Optimizer::default()
+            || self.hyperparameters.amendable.contains_key("optimizer.learning_rate")
+            || self.schedule.is_some()
     }
 
     pub(crate) fn check_sums(&self) -> Result<(), BadSums> {

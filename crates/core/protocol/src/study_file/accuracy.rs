@@ -22,12 +22,6 @@ pub enum Inaccurate {
          set it, and any range for it in [amendable], to at least {LEAST_YOGI_BETA2}, or use FedAdam"
     )]
     LowYogiBeta2,
-    #[error(
-        "the first model does not show which of these vectors are running variances of batch normalization: {0:?}. \
-         This study's optimizer or noise may take a trained vector below zero, and must not take a variance there. \
-         Name the variances in `running_variances`, or write `running_variances = []` if there are none"
-    )]
-    PossibleVariances(Vec<String>),
 }
 
 /// A round with no learned bound has steps of about 1e-15 of the limit. A round whose step is too small for that is
@@ -62,13 +56,6 @@ impl Definition {
             }
             _ => {}
         }
-        let averaged = self.charter.tensors.averaged_layout(self.first_model.layout());
-        let possible = Vec::from_iter(averaged.possible_variances().map(String::from));
-        // Under the plain mean, a variance and a trained vector take the same steps.
-        if possible.is_empty() || self.charter.steps_by_the_plain_mean() {
-            Ok(())
-        } else {
-            Err(Inaccurate::PossibleVariances(possible))
-        }
+        Ok(())
     }
 }

@@ -55,7 +55,7 @@ impl StudyFile {
         let changes = [
             ("model", self.has_other_model_than(*first_model)?),
             ("train", self.trains() != signed.trains()),
-            ("trainable", self.trainable != tensors.trainable),
+            ("trainable", self.trainable.as_deref().unwrap_or_default() != tensors.trainable),
             ("frozen", self.trains() && self.frozen != tensors.frozen),
             ("local", self.local != tensors.local),
             ("blur", self.blur != *blur),

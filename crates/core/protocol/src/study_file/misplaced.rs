@@ -10,7 +10,7 @@ use super::{StudyFile, StudyFileError};
 /// Trainers have their own use for these words. Every file has the first three already, and the rest guard no hospital.
 const HARMLESS: [&str; 7] = ["name", "model", "settings", "optimizer", "target", "best", "metrics"];
 /// The keys that take a list of names or patterns.
-const LISTS: [&str; 6] = ["readers", "sites", "trainable", "frozen", "local", "blur"];
+const LISTS: [&str; 7] = ["readers", "sites", "trainable", "frozen", "local", "blur", "buffers"];
 /// Without these a study is open to all, or has no noise. They are refused in the tables inside `[settings]` too.
 const OPEN_BY_DEFAULT: [&str; 3] = ["readers", "sites", "privacy"];
 /// The optional keys that protect hospitals. These are recognized even if they are misspelled.

@@ -58,10 +58,15 @@ pub enum BadTensors {
     )]
     NoMean(String),
     #[error(
-        "the first model does not show which running means belong to `running_variances`, so this study's optimizer or \
-         blur would treat them as trained. Name them in `running_means`, or write `running_means = []` if there are none"
+        "in buffers, `{0}` matches no tensor of the first model; correct it or remove it \
+         (a pattern must match a whole name, and `*` matches any text)"
     )]
-    UnknownMeans,
+    UnusedBuffers(String),
+    #[error(
+        "`trainable = []` would train nothing; name the tensors to train, remove the key to train them all, or set \
+         train = false to gather only statistics"
+    )]
+    NothingTrainable,
     #[error(
         "in tied, each copy's name needs the name of its source, which has the same shape and type in the first model and \
          is no copy itself; correct it"
@@ -104,6 +109,9 @@ impl StudyFile {
     /// The checks of the first model that only a new charter must pass.
     pub(super) fn check_new_tensors(&self, study: &Definition) -> Result<(), BadTensors> {
         let Definition { charter, first_model, .. } = study;
+        if self.trains() && self.trainable.as_ref().is_some_and(Vec::is_empty) {
+            return Err(BadTensors::NothingTrainable);
+        }
         charter.tensors.check_ties(first_model.layout())?;
         let averaged = first_model.clone().only(|tensor| charter.tensors.is_averaged(tensor));
         // Each copy would get noise of its own, and a hospital's next update would spend its clip on undoing that.
@@ -113,18 +121,16 @@ impl StudyFile {
             if let Some([part, whole]) = averaged.possible_overlap(|_, _| true).map_err(BaseError::from)? {
                 return Err(BadTensors::PossibleOverlap { part, whole });
             }
-            if let Some([copy, source_name]) = averaged.possible_tie(|_, _| true)? {
+            let found = match averaged.possible_tie(|_, _| true)? {
+                None => averaged.possible_tie_of_constants()?,
+                found => found,
+            };
+            if let Some([copy, source_name]) = found {
                 return Err(BadTensors::PossibleTie { copy, source_name });
             }
         }
         if self.tied.is_none() && self.trains() {
             check_no_tie_is_split(first_model, &charter.tensors)?;
-        }
-        let names_variances = self.running_variances.as_ref().is_some_and(|names| !names.is_empty());
-        let lacks_means =
-            names_variances && self.running_means.is_none() && first_model.layout().lacks_running_means();
-        if lacks_means && !(charter.steps_by_the_plain_mean() && self.blur.is_empty()) {
-            return Err(BadTensors::UnknownMeans);
         }
         let fixed = averaged.numbered_counters().filter(|counter| charter.limits.of(counter) == 0.0);
         match Vec::from_iter(fixed.map(|counter| counter.name.clone())) {
@@ -135,7 +141,8 @@ impl StudyFile {
 
     /// The file's choice of tensors, and the first model [arranged](TensorTerms::arrange_file) for it.
     pub(super) fn tensor_terms(&self, model: Base) -> Result<(TensorTerms, Base), BadTensors> {
-        let (trainable, frozen, local) = (self.trainable.clone(), self.frozen.clone(), self.local.clone());
+        let (trainable, frozen, local) =
+            (self.trainable.clone().unwrap_or_default(), self.frozen.clone(), self.local.clone());
         let mut terms = TensorTerms { trainable, frozen, local, fixed_bytes: 0 };
         if terms.patterns().count() + self.blur.len() > MAX_PATTERNS {
             return Err(BadTensors::TooManyPatterns);
@@ -153,6 +160,12 @@ impl StudyFile {
         if !terms.local.is_empty() && self.privacy.is_some_and(|request| request.unit == Unit::Patient) {
             return Err(BadTensors::LocalWithPatientUnit);
         }
+        let model = match &self.buffers {
+            Some(patterns) => {
+                model.with_buffers(patterns)?.map_err(|it| BadTensors::UnusedBuffers(it.into()))?
+            }
+            None => model,
+        };
         let model = match &self.running_variances {
             Some(names) => {
                 model.with_variances(names)?.map_err(|name| BadTensors::NoVariance(name.into()))?

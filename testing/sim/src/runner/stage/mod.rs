@@ -203,7 +203,7 @@ fn study_file(world: &World, folder: &RunFolder, settings: toml::Table) -> anyho
         optimizer.extend(
             declared.optimizer.settings().into_iter().map(|(key, value)| (key.into(), value.0.into())),
         );
-        file.extend(toml::toml! { optimizer = optimizer running_variances = [] });
+        file.extend(toml::toml! { optimizer = optimizer buffers = [] tied = {} });
     }
     file.extend(settings);
     let path = folder.study_folder().join("study.toml");

@@ -68,6 +68,6 @@ fn changed(old: Base, exact: Option<Vec<u8>>, change: Update) -> io::Result<Mode
     let mut rest = &exact[..];
     let tensors =
         layout.tensors().iter().map(|it| (it.clone(), rest.split_off(..it.byte_len()).unwrap_or_default()));
-    let model = Model::from_tensors(tensors).map_err(io::Error::other)?;
-    model.check_finite().map(|()| model).map_err(io::Error::other)
+    // The trainer's steps were finite, so a value is infinite only if it was so before, as in a new observer.
+    Model::from_tensors(tensors).map_err(io::Error::other)
 }
