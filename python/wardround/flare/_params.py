@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 
 from .._adapting import UnsupportedError
+from .._extra_state import without_extra_state
 from .._task import Task
 from .._tensors import to_array
 
@@ -40,7 +41,7 @@ def new_weights(task: Task, params: Mapping[str, Any], *, are_steps: bool) -> di
     # The script may have changed the arrays that it received, so this takes the originals.
     old = task._model.tensors
     weights: dict[str, Any] = {}
-    for name, value in params.items():
+    for name, value in without_extra_state(params, task._model.extra_state).items():
         if isinstance(value, list | tuple) and name not in old:
             weights |= {f"{name}_nvf_{index}": array for index, array in enumerate(value)}
         else:

@@ -113,12 +113,13 @@ impl Trial {
         let file = File::create(&history).with_context(|| format!("cannot write {}", history.display()))?;
         let last = self.follow(file).await?;
         self.require_training(1)?;
+        // The log's last line can come from a node that is ahead of the one that would be asked for the version.
+        let Status { coverage, best, .. } = self.final_status().await?;
         let mut text = format!(
             "{}: finished. Version {last} is {}",
             self.study,
             self.keep(last, folder, &model, &pretrained).await?
         );
-        let Status { coverage, best, .. } = self.final_status().await?;
         if let Some(best) = &best {
             let places = self.keep(best.version, folder, &best_model, &best_pretrained).await?;
             text += &format!("\nThe best is {best}. It is {places}");
