@@ -26,6 +26,14 @@ services:
   node-2: { <<: *node, volumes: ["./run/node-2:/var/lib/wardround"] }
   node-3: { <<: *node, volumes: ["./run/node-3:/var/lib/wardround"] }
 
+  # Put ./run/backup on another disk than the nodes' folders.
+  backup:
+    <<: *wardround
+    command: [cluster, backup, backup, --follow, --kit, kit]
+    volumes: ["./run/backup:/var/lib/wardround"]
+    init: true
+    restart: unless-stopped
+
   balancer:
     image: haproxy:3.2
     volumes: ["./haproxy.cfg:/usr/local/etc/haproxy/haproxy.cfg:ro"]

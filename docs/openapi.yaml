@@ -776,6 +776,7 @@ components:
         - convicted
         - not_in_study
         - false_proof
+        - revoked_in_kit
     Problem:
       type: object
       properties:
@@ -842,6 +843,23 @@ components:
             value: {type: number}
         patience_ran_out: {type: boolean}
         keep_rule_suspended: {type: boolean}
+        backup:
+          description: Only for operators and auditors. The times are null if no whole backup has been made, and if the latest lacks nothing. A backup with `lines_due` audit lines lacks nothing, and one with `urgent_lines` lacks only refusals and the course of open rounds.
+          type: [object, "null"]
+          properties:
+            taken_at: {type: [integer, "null"]}
+            behind_since: {type: [integer, "null"]}
+            lines_due: {$ref: "#/components/schemas/Count"}
+            urgent_lines: {$ref: "#/components/schemas/Count"}
+        revoked_in_kits:
+          description: Only for operators and auditors. The members that a node's kit lists as revoked, and that an operator should revoke again.
+          type: array
+          items:
+            type: object
+            properties:
+              node: {$ref: "#/components/schemas/Count"}
+              role: {}
+              name: {type: string}
         scoring: {description: All that is left is the round that scores the last version., type: boolean}
         retry_blocked: {type: boolean}
         retry_wait: {oneOf: [{$ref: "#/components/schemas/RetryWait"}, {type: "null"}]}

@@ -125,6 +125,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Revoking a node, and rotating the cluster key](key-rotation.md)
 - [Changing the nodes of a running cluster](changing-nodes.md)
 - [Backups and the archive](backups.md)
+- [A backup that follows the cluster](following-backups.md)
 - [A release that can be upgraded](upgrades.md)
 - [Migrating the folders of 0.2.0 and 0.3.0](migration.md)
 - [Attacking the migration and the forced starts](attacking-the-migration.md)
@@ -409,6 +410,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A study that used up the inodes stopped every replica](bug-inodes-used-up.md)
 - [Nodes served members whom their own kits listed as revoked](bug-revoked-only-in-the-kits.md)
 - [A forced start brought back a rule for deleting that the root had ended](bug-forced-start-revives-a-rule.md)
+- [A revocation in one kit lapsed, or locked an operator out in silence](bug-revocations-in-one-kit.md)
 - [A log that lagged erased a conviction from the kits](bug-kits-forget-a-conviction.md)
 - [A new cluster did not form if one founder lost power before another had a log](bug-founder-without-a-log.md)
 - [A restore reset local tensors, and kept ones filled a quota](bug-local-tensors-and-room.md)

@@ -6,7 +6,7 @@
 
 **The cause.** A version is saved once a majority of the replicas have it. It is in no other place until the next backup.
 
-**Why no fix is possible.** Nothing is left from which to recover them. More frequent backups only narrow the gap. What can be mended is that [readers and sites are told](bug-restore-unnoticed.md), and that [a surviving disk is tried first](bug-runbook-loses-versions.md).
+**Why no fix is possible.** Nothing is left from which to recover them. [A backup that follows the cluster](following-backups.md) narrows the gap to about one version. What can be mended is that [readers and sites are told](bug-restore-unnoticed.md), and that [a surviving disk is tried first](bug-runbook-loses-versions.md).
 
 The argument does not cover logs that are each damaged in a *different* record. That is [a bug of its own](bug-logs-damaged-in-different-records.md).
 

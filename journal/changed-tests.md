@@ -1762,3 +1762,4 @@ These have had no second reader yet.
 | `equal_tensors_need_an_answer_on_their_tie…` | Two tensors of zeros are now asked about too. |
 | `test_a_list_a_module_and_a_nested_checkpoint…` | A module is now taken, which `test_buffers.py` tests. |
 | Tests with an optimizer and several tensors | Their studies have the line `buffers`, and no check changed. |
+`test_a_forced_start_does_not_bring_back_a_rule_that_the_root_has_ended` keeps its case and has two more. The seeded operator of the ledger has two more acts, a new history and a backup's report, which shifts its draws.

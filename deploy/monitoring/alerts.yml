@@ -60,6 +60,25 @@ groups:
           summary: "{{ $labels.instance }} will run out of disk within a day"
           runbook: docs/runbook.md#diskalmostfull
 
+      # An idle cluster's backup may be old and still lack nothing.
+      - alert: BackupIsBehind
+        expr: >
+          max(wardround_backup_age_seconds == +Inf or wardround_backup_age_seconds > 3600
+          and wardround_backup_behind_seconds > 3600)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: There is no backup, or the latest lacks over an hour of changes
+          runbook: docs/runbook.md#backupisbehind
+
+      - alert: KeepRuleSuspended
+        expr: max by (study) (wardround_study_keep_rule_suspended) == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.study }}: its rule for deleting waits to be given again, so the disks fill"
+          runbook: docs/runbook.md#keeprulesuspended
+
       - alert: ClockIsOff
         expr: abs(wardround_node_clock_seconds - timestamp(wardround_node_clock_seconds)) > 300
         for: 5m

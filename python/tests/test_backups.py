@@ -10,7 +10,7 @@ import pytest
 
 from alliance import NODES, SITES, command, free_port
 from cluster import TIMEOUT_S, wait_for
-from mishaps import UNPRIVILEGED, Mishaps, damage_contents, flip_a_bit
+from mishaps import UNPRIVILEGED, Mishaps, damage_contents, flip_a_bit, lose_memory
 
 
 @contextlib.contextmanager
@@ -217,7 +217,8 @@ def test_a_backup_does_not_give_up_on_an_archive_that_lacks_a_version_of_each_of
     assert "can be restored, but it lacks 2 of the archived versions" in run.stderr
 
 
-def test_a_forced_start_does_not_bring_back_a_rule_that_the_root_has_ended(mishaps):
+@pytest.mark.parametrize("mishap", ["nothing else", "a restore before", "a power cut after"])
+def test_a_forced_start_does_not_bring_back_a_rule_that_the_root_has_ended(mishaps, mishap):
     def kept() -> list[int]:
         return [it["version"] for it in mishaps.operate("model list") if not it["deleted"]]
 
@@ -226,6 +227,11 @@ def test_a_forced_start_does_not_bring_back_a_rule_that_the_root_has_ended(misha
     mishaps.operate("study keep rule.json")
     mishaps.advance(3)
     newest = mishaps.versions()[3]
+    if mishap == "a restore before":
+        mishaps.operate("cluster backup backup")
+        mishaps.restore()
+        mishaps.operate("study keep rule.json")
+        wait_for(lambda: not mishaps.operate("status --replica 3")["keep_rule_suspended"], "node 3")
     wait_for(lambda: mishaps.ask_afresh(3, "model list"), "node 3 to catch up")
     for version in 2, 3:
         mishaps.operate(f"model get --version {version} --out model-{version} --replica 3")
@@ -237,10 +243,21 @@ def test_a_forced_start_does_not_bring_back_a_rule_that_the_root_has_ended(misha
     mishaps.start_nodes()
     mishaps.operate("cluster wait")
     assert mishaps.versions()[3] == newest
+    if mishap == "a power cut after":
+        mishaps.end(*(f"node-{node}" for node in NODES))
+        for node in NODES:
+            lose_memory(mishaps.folder / f"data-{node}")
+        mishaps.start_nodes()
+        mishaps.operate("cluster wait")
+    if mishap == "a restore before":
+        mishaps.waive()
     mishaps.advance_after_restore(3)
-    assert kept() == [2, 3, 4, 5, 6] and mishaps.status()["keep_rule_suspended"]
+    last = mishaps.status()["version"]
+    renumbered = [last - 3] if mishap == "a restore before" else []
+    assert kept() == [2, 3, *renumbered, last - 2, last - 1, last] and last % 10**6 == 6
+    assert mishaps.status()["keep_rule_suspended"]
 
     mishaps.operate("study keep rule.json")
-    assert kept() == [5, 6]
+    assert kept() == [last - 1, last]
     mishaps.write("audit.jsonl", mishaps.attempt("audit export --kit operator", check=True).stdout)
     mishaps.run("audit verify audit.jsonl --kit operator")

@@ -92,6 +92,7 @@ def test_every_node_counts_and_logs_what_the_audit_log_holds(cluster):
             "inquests_total watched": 0,
             "round_stage watched upload": 1,
             "round_needed watched": 3,
+            "backup_age_seconds": math.inf,
         }
         assert expected.items() <= samples(cluster, node).items()
         versions = [
@@ -249,6 +250,9 @@ HEALTHY = {
     "inquests_blaming_nodes_total": 0,
     "node_disk_free_bytes": 1e12,
     "node_bytes_to_come": 2e11,
+    "backup_age_seconds": 600,
+    "backup_behind_seconds": 200,
+    "study_keep_rule_suspended": 0,
     "node_clock_seconds": "0+60",
     "node_membership_end_seconds": 3e7,
     "study_running": 1,
@@ -279,6 +283,11 @@ TROUBLES = [
     ("LeaderKeepsChanging", {"node_term": "2+1"}),
     ("DiskWillFill", {"node_disk_free_bytes": 1e11}),
     ("DiskAlmostFull", {"node_disk_free_bytes": "1e12-1e9"}),
+    (None, {"backup_age_seconds": 1e6, "backup_behind_seconds": 0}),
+    # Promtool cannot repeat an infinite value by itself.
+    ("BackupIsBehind", {"backup_age_seconds": "Inf " * 61 + "0"}),
+    ("BackupIsBehind", {"backup_age_seconds": 4000, "backup_behind_seconds": 3700}),
+    ("KeepRuleSuspended", {"study_keep_rule_suspended": 1}),
     ("ClockIsOff", {"node_clock_seconds": "400+60"}),
     ("StudyStalled", {"study_wait_seconds": "0+60"}),
     ("TooFewSites", {"sites_online": 199}),

@@ -1,6 +1,7 @@
 """A node's kit carries revocations across the restore of an earlier backup."""
 
 import shutil
+import signal
 
 import pytest
 
@@ -135,3 +136,66 @@ def test_members_stay_shut_out_whom_only_the_other_replicas_kits_list(mishaps, w
     mishaps.operate("roster revoke former --role reader")
     mishaps.write("audit.jsonl", mishaps.attempt("audit export --kit operator", check=True).stdout)
     mishaps.run("audit verify audit.jsonl --kit operator")
+
+
+def test_a_revocation_that_one_kit_lists_outlasts_that_kit(mishaps):
+    mishaps.start_nodes()
+    mishaps.enrol_sites("a")
+    mishaps.run("alliance issue reader rita --root root --out rita")
+    mishaps.operate("cluster backup backup")
+    for node in 2, 3:
+        mishaps.copy(f"node-{node}", f"fresh-{node}")
+    for member in "a", "rita --role reader":
+        mishaps.operate(f"roster revoke {member}")
+    note = mishaps.folder / "node-1/revoked.json"
+    wait_for(lambda: note.exists() and "rita" in note.read_text(), "the kit's note")
+    mishaps.lose(*NODES)
+    for node in 2, 3:
+        mishaps.copy(f"fresh-{node}", f"node-{node}")
+    mishaps.run("cluster restore backup --kit node-3 --data data-3")
+    mishaps.start_nodes()
+    wait_for(lambda: len(mishaps.status()["revoked_in_kits"]) == 2, "the log to take them")
+    assert "roster revoke rita --role reader" in mishaps.attempt("status --kit operator").stdout
+
+    mishaps.end("node-1", by=signal.SIGTERM)
+    for node in 2, 3:
+        mishaps.end(f"node-{node}", by=signal.SIGTERM)
+        mishaps.start_node(node)
+        mishaps.operate(f"audit export --kind founded --replica {node}")
+    for node in 2, 3:
+        for kit in "rita", "a":
+            run = mishaps.attempt(f"status --kit {kit} --replica {node}")
+            assert run.returncode != 0 and "revoked" in run.stderr, f"{kit}: {run.stdout}{run.stderr}"
+
+    for member in "a", "rita --role reader":
+        mishaps.operate(f"roster revoke {member}")
+    assert mishaps.status()["revoked_in_kits"] == []
+    mishaps.write("audit.jsonl", mishaps.attempt("audit export --kit operator", check=True).stdout)
+    mishaps.run("audit verify audit.jsonl --kit operator")
+
+
+def test_an_operator_whom_a_kit_from_another_cluster_locks_out_is_told_why_and_what_to_do(mishaps):
+    mishaps.run("alliance issue operator second --root root --out second")
+    for node in NODES:
+        mishaps.copy(f"node-{node}", f"fresh-{node}")
+    mishaps.start_nodes()
+    mishaps.operate("roster revoke second --role operator")
+    wait_for((mishaps.folder / "node-3/revoked.json").exists, "the kit's note")
+    mishaps.lose(*NODES)
+    shutil.copy(mishaps.folder / "node-3/revoked.json", mishaps.folder / "fresh-3")
+    for node in NODES:
+        mishaps.copy(f"fresh-{node}", f"node-{node}")
+    mishaps.start_nodes()
+    mishaps.operate("cluster found")
+
+    (line,) = wait_for(lambda: mishaps.audit("revoked_in_kit"), "the audit line")
+    assert (line["node"], line["role"], line["name"]) == (3, "operator", "second")
+    said = mishaps.attempt("roster list --kit second").stderr
+    assert "revoked.json" in said and "a kit under a new name" in said, said
+    logs = [f"node-{node}" for node in NODES]
+    wait_for(lambda: any("revoked.json in the kit of node 3" in mishaps.log(it) for it in logs), "a warning")
+
+    # No operator has signed that word, so it falls with its node.
+    mishaps.operate("cluster wait")
+    mishaps.operate("roster revoke 3 --role node")
+    wait_for(lambda: mishaps.attempt("roster list --kit second").returncode == 0, "the operator's return")

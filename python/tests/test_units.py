@@ -10,7 +10,7 @@ from agent import ROOT
 from middleboxes import tool
 
 
-@pytest.fixture(params=["node", "site"])
+@pytest.fixture(params=["node", "site", "backup"])
 def unit(request, tmp_path):
     unit = tmp_path / f"wardround-{request.param}.service"
     text = (ROOT / "deploy/systemd" / unit.name).read_text()

@@ -25,6 +25,7 @@ impl Env {
     ) {
         let theirs = Committed::new(Digest::of(&codec::encode(&entry)), applied, ledger);
         if self.log.entries.last_key_value().is_none_or(|(&last, _)| last < index) {
+            self.log.ledger.enter_history(ledger.history());
             let applied = self.commit(entry);
             self.log.entries.insert(index, Committed::new(theirs.entry, &applied, &self.log.ledger));
         }

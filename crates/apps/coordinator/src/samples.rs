@@ -227,7 +227,8 @@ fn documents() -> Samples {
         Migrated { from_format, format },
         Upgraded { format },
         Checkpoint { checkpoint, signer },
-        StillRevoked { role, name }
+        StillRevoked { role, name },
+        RevokedInKit { node, role, name, key }
     );
     let as_a_line = |event: fn(&mut Maker) -> Event| {
         move |maker: &mut Maker| Line {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Digest, Name, NodeAddress};
+use wardround_identity::{Digest, Name, NodeAddress, Role, Time};
 use wardround_planted::{Bug, is_planted};
 
 use crate::release::Supported;
@@ -98,6 +98,27 @@ pub struct Recovery {
     /// The files that it does not have, although it has tried to fetch what it needs.
     #[serde(default)]
     pub lacks: Vec<NewestFile>,
+}
+
+/// What the latest whole backup lacks. A backup's own audit lines and checkpoints never count, so an idle cluster's stays current.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackupStatus {
+    /// When the latest was taken, of those that have reported their end.
+    pub taken_at: Option<Time>,
+    /// Since when there have been audit lines that it lacks.
+    pub behind_since: Option<Time>,
+    /// How many audit lines a backup needs in order to lack nothing.
+    pub lines_due: u64,
+    /// How many it needs in order to lack only refusals, and the course of the rounds under way.
+    pub urgent_lines: u64,
+}
+
+/// A member whom a node's kit lists as revoked, although no operator of this cluster has revoked it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RevokedInKit {
+    pub node: u64,
+    pub role: Role,
+    pub name: Name,
 }
 
 /// A file that a study needs for its next round.

@@ -62,6 +62,12 @@ pub enum Refusal {
         "the upload's proof does not hold; check this machine's memory, and tell the alliance's operator"
     )]
     FalseProof,
+    #[error(
+        "a node's kit lists this member as revoked in its revoked.json, from before a restore or from another cluster of \
+         this root; the audit log's line `revoked_in_kit` names the node. A revocation is for good, so have the root issue \
+         a kit under a new name"
+    )]
+    RevokedInKit,
 }
 
 /// Why a round ended without a version.

@@ -79,7 +79,7 @@ pub struct Status {
     /// Whether the study has stopped training because that figure no longer improved.
     #[serde(default)]
     pub patience_ran_out: bool,
-    /// Whether the root's rule for deleting versions waits to be given again, because the cluster was restored.
+    /// Whether the root's rule for deleting versions waits to be given again, because the log may have lost a later one.
     #[serde(default)]
     pub keep_rule_suspended: bool,
     /// Whether all that is left is the round that scores the last version.
@@ -92,6 +92,12 @@ pub struct Status {
     pub sites_online: u32,
     /// How many sites have each standing. A standing that no site has is left out.
     pub standings: BTreeMap<Standing, u32>,
+    /// How current the latest backup is. Only operators and auditors are told.
+    #[serde(default)]
+    pub backup: Option<crate::BackupStatus>,
+    /// The revocations that an operator should repeat. Only operators and auditors are told.
+    #[serde(default)]
+    pub revoked_in_kits: Vec<crate::RevokedInKit>,
     /// The node that answered.
     pub node: u64,
     /// The other nodes that do not answer it, because they are down or cut off.

@@ -77,6 +77,7 @@ fn readers_of(event: &AllianceEvent) -> Readers {
         | AllianceEvent::RestoredClusterFormed => Readers::EverySite,
         AllianceEvent::StaffRevoked { .. }
         | AllianceEvent::StillRevoked { .. }
+        | AllianceEvent::RevokedInKit { .. }
         | AllianceEvent::NodeRevoked { .. }
         | AllianceEvent::NodeChangeOrdered { .. }
         | AllianceEvent::NodeChangeCancelled { .. }

@@ -171,7 +171,8 @@ async fn back_up() {
     let (id, folder) = env::with(|env| (env.draw(2..u64::MAX), env.cast.backup_folder()));
     let folder = folder.with_extension(id.to_string());
     let outcome = match fetch_a_backup(id, &folder).await {
-        Ok(()) => {
+        Ok(finish) => {
+            operate(finish).await;
             restore(&folder).await.map(|_| env::with(|env| env.coverage.reach("operator: a backup restored")))
         }
         // A wrong clock can make the backup look silent.
@@ -187,8 +188,8 @@ async fn back_up() {
     operate(Operation::EndBackup(id)).await;
 }
 
-/// Fills a folder as `wardround cluster backup` does.
-async fn fetch_a_backup(id: u64, folder: &Path) -> Result<(), Error> {
+/// Fills a folder as `wardround cluster backup` does, and returns its report to the cluster.
+async fn fetch_a_backup(id: u64, folder: &Path) -> Result<Operation, Error> {
     let write = |name: String, bytes: &[u8]| fs::write(folder.join(name), bytes).expect("it can be written");
     fs::create_dir_all(folder.join(backup::MODELS)).expect("it can be made");
     let client = client();
@@ -216,7 +217,7 @@ async fn fetch_a_backup(id: u64, folder: &Path) -> Result<(), Error> {
     });
     write(backup::AUDIT.into(), &audit.await?);
     write(backup::LEDGER.into(), &snapshot.to_bytes());
-    Ok(())
+    Ok(Operation::FinishBackup { taken_at: snapshot.taken_at(), audit_lines: snapshot.audit_lines() })
 }
 
 async fn restore(folder: &Path) -> Result<MemoryDisk, String> {

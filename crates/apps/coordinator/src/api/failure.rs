@@ -50,8 +50,10 @@ impl From<io::Error> for Failure {
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
         let plain = |detail| Problem { detail, reason: None, seq: None };
-        let is_shut_out =
-            matches!(self, Self::Refused { reason: Refusal::Revoked | Refusal::MembershipEnded, .. });
+        let is_shut_out = matches!(
+            self,
+            Self::Refused { reason: Refusal::Revoked | Refusal::RevokedInKit | Refusal::MembershipEnded, .. }
+        );
         let (status, problem) = match self {
             Self::Refused { reason, seq } => (
                 StatusCode::FORBIDDEN,

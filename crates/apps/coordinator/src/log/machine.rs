@@ -27,7 +27,7 @@ use crate::peers::Peers;
 use crate::resources::signals::{Signals, send_if_different};
 use crate::startup::format;
 use crate::startup::removed::Removed;
-use crate::startup::revocations::{self, OnlyInKits};
+use crate::startup::revocations;
 use crate::startup::stock_mark::StockMark;
 
 /// How much of a peer's audit log one repair may hold in memory. A restart mends any damage, in constant memory.
@@ -88,7 +88,7 @@ impl Machine {
         peers: Peers,
         observer: Option<Box<dyn Observer>>,
     ) -> io::Result<Self> {
-        peers.note_own_revocations(OnlyInKits::of(&kit, &Default::default()));
+        peers.note_own_revocations(revocations::only_in_kit(&kit, &Default::default()));
         let removed = Removed::open(disk.clone())?;
         peers.note_removed(&removed.marked());
         Ok(Self {
@@ -272,7 +272,7 @@ impl Machine {
         let keys = sites.iter().filter_map(|site| Some(roster.get(site)?.membership.body.key)).collect();
         let revocations = roster.revocations();
         drop(ledger);
-        self.peers.note_own_revocations(OnlyInKits::of(&self.kit, &revocations));
+        self.peers.note_own_revocations(revocations::only_in_kit(&self.kit, &revocations));
         revocations::note(&self.kit, revocations, &keys);
     }
 
@@ -339,6 +339,7 @@ impl wardround_replica::Machine for Machine {
         let mut ledger = self.ledger.write();
         let observed = self.observer.as_ref().map(|observer| (observer, entry.clone()));
         let revoked_before = ledger.roster().revocation_counts();
+        ledger.enter_history(place.history());
         let applied = ledger.apply(&self.authority.read(), entry);
         let changes_revocations = ledger.roster().revocation_counts() != revoked_before;
         self.follow_rotation(&ledger)?;

@@ -52,7 +52,7 @@ use crate::upkeep::archive::{self, Archive};
 use crate::upkeep::reconfiguration::Reconfiguration;
 use crate::upkeep::report::Reporter;
 use crate::upkeep::space::Gauge;
-use crate::upkeep::{leave, readiness, rotation, silent_backups, tidy};
+use crate::upkeep::{kit_revocations, leave, readiness, rotation, silent_backups, tidy};
 
 pub struct Node {
     config: Config,
@@ -303,6 +303,7 @@ impl Node {
         tasks.spawn(self.presence.rounds.clone().follow(log.cursors()));
         tasks.spawn(catch_up.run());
         tasks.spawn(archive::scrub::run(self.view.clone(), self.archive.clone()));
+        tasks.spawn(kit_revocations::run(log.clone(), gossip.peers.clone(), lifecycle.clone()));
         tasks.spawn(silent_backups::run(log.clone()));
         tasks.spawn(Verifier::new(log.clone(), intake.clone()).run());
         let presence = self.presence.clone();

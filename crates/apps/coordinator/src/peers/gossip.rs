@@ -240,7 +240,7 @@ impl Gossip {
                     presence.seen_elsewhere(report.boot_id, &report.sites);
                     presence.rounds.hear(&report.rounds);
                     if self.peers.replicas_even_at_the_start().contains(&peer.id) {
-                        self.peers.0.only_in_kits.write().add(&report.revocations);
+                        self.peers.hear_revocations(peer.id, &report.revocations);
                     }
                     if self.peers.is_replica(peer.id) {
                         report

@@ -13,7 +13,6 @@ use super::vitals::Condition;
 use crate::peers::open_rounds::RoundNotes;
 use crate::peers::presence::{PolledFor, SitesAndWeights};
 use crate::peers::training_reports::StudyReports;
-use crate::startup::revocations::OnlyInKits;
 
 /// The length of an echo. It is more than the largest packet, since a broken path may lose only full ones.
 pub const ECHO_BYTES: usize = 16 << 10;
@@ -173,7 +172,8 @@ pub struct Report {
     /// What the machine's own clock says, and not the agreed time.
     pub clock: Time,
     pub is_clock_confirmed: bool,
-    pub revocations: OnlyInKits,
+    /// Those that its kit lists, and its ledger lacks.
+    pub revocations: BTreeSet<wardround_ledger::KitRevocation>,
 }
 
 impl Report {

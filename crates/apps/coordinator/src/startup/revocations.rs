@@ -2,41 +2,26 @@
 //! of an earlier backup does not let them in again.
 //!
 //! A ledger can still lack a revocation, after a restore with another kit, a forced start or a start from nothing. The
-//! replicas tell each other of those, and every node refuses such a member all the same.
+//! replicas tell each other of those, refuse such a member at once, and have the log [keep it](KitRevocation).
 
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
-use wardround_identity::{Digest, Kit, Membership, Name, PublicKey, Role, codec};
-use wardround_ledger::Revocations;
+use wardround_identity::{Digest, Kit, Name, PublicKey, codec};
+use wardround_ledger::{KitRevocation, Revocations};
 use wardround_protocol::{AllianceEvent, Event, Line};
 
-/// The sites and staff that a kit shows as revoked, and its node's ledger does not. Convictions are left out, since a node
-/// that lags cannot know whether one was lifted.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct OnlyInKits {
-    site_keys: BTreeSet<PublicKey>,
-    staff: BTreeSet<(Role, Name)>,
-}
-
-impl OnlyInKits {
-    /// It may block.
-    pub fn of(kit: &Kit, in_ledger: &Revocations) -> Self {
-        let noted = in_kit(kit).unwrap_or_default();
-        Self { site_keys: &noted.site_keys - &in_ledger.site_keys, staff: &noted.staff - &in_ledger.staff }
-    }
-
-    pub fn add(&mut self, other: &Self) {
-        self.site_keys.extend(&other.site_keys);
-        self.staff.extend(other.staff.iter().cloned());
-    }
-
-    pub fn revokes(&self, member: &Membership) -> bool {
-        member.role == Role::Site && self.site_keys.contains(&member.key)
-            || self.staff.contains(&(member.role, member.name.clone()))
-    }
+/// The members that a kit shows as revoked, and its node's ledger does not. Convictions are left out, since a node that
+/// lags cannot know whether one was lifted. It may block.
+pub fn only_in_kit(kit: &Kit, in_ledger: &Revocations) -> BTreeSet<KitRevocation> {
+    let noted = in_kit(kit).unwrap_or_default();
+    let sites = noted.site_keys.difference(&in_ledger.site_keys).copied().map(KitRevocation::SiteKey);
+    let staff = noted.staff.difference(&in_ledger.staff);
+    let staff = staff.map(|(role, name)| KitRevocation::Staff(*role, name.clone()));
+    let nodes = noted.nodes.difference(&in_ledger.nodes).copied().map(KitRevocation::Node);
+    sites.chain(staff).chain(nodes).collect()
 }
 
 #[derive(Serialize, Deserialize)]

@@ -5,6 +5,7 @@
 pub mod addresses;
 pub mod archive;
 pub mod backup;
+pub mod kit_revocations;
 pub mod leave;
 mod moves;
 pub mod readiness;

@@ -69,15 +69,16 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
 
 /// Writes a version to a file, which takes its name once it matches the hash. `progress` is told how many bytes have come.
 pub async fn download(client: &Client, version: Version, out: &Path, progress: impl Fn(u64)) -> Result<()> {
-    download_into(client, version, NewFile::create(out)?, progress).await
+    download_into(client, version, NewFile::create(out)?, progress).await?.finish()
 }
 
+/// Returns the file, which has yet to take its name.
 pub async fn download_into(
     client: &Client,
     version: Version,
     mut file: NewFile,
     progress: impl Fn(u64),
-) -> Result<()> {
+) -> Result<NewFile> {
     let write = |offset: u64, piece: &[u8]| {
         if offset == 0 {
             file.clear()?;
@@ -86,7 +87,7 @@ pub async fn download_into(
         file.append(piece)
     };
     client.model(version, write).await?;
-    file.finish()
+    Ok(file)
 }
 
 fn rescue(data: &Path, hash: Digest, out: &Path, output: Output) -> Result<()> {

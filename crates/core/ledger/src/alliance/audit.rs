@@ -8,6 +8,8 @@ use wardround_merkle::{Frontier, Hash};
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{AllianceEvent, Authorship, Checkpoint, Event, Line, Subject};
 
+use crate::alliance::backup_record::BackupRecord;
+
 /// What all nodes are given alike with an entry. The cluster key is that of [`Ledger::rotation`](crate::Ledger::rotation), or else the first.
 #[derive(Clone, Debug)]
 pub struct Authority {
@@ -23,6 +25,7 @@ pub(crate) struct Tail {
     /// The size of the log just after its last checkpoint.
     pub signed_size: u64,
     pub last_at: Time,
+    pub backups: BackupRecord,
 }
 
 /// Collects one entry's lines.
@@ -67,7 +70,15 @@ impl Audit {
             return self.next_seq();
         }
         self.tail.last_at = self.at;
+        self.tail.backups.note_line(self.next_seq(), &event, self.at);
         self.push(event)
+    }
+
+    /// Takes an operator's word that a whole backup has this many lines. One with more than there are is another cluster's.
+    pub fn note_backup(&mut self, taken_at: Time, lines: u64) {
+        if lines <= self.next_seq() {
+            self.tail.backups.note_backup(taken_at.min(self.at), lines);
+        }
     }
 
     /// Ed25519 is deterministic and all nodes share the key, so all write the same line. It repeats the time of the

@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Membership, Name, PublicKey, Role, Signed, Time};
-use wardround_protocol::{AllianceEvent, Conviction, Event, Refusal, Standing};
+use wardround_protocol::{AllianceEvent, Conviction, Event, Refusal, RevokedInKit, Standing};
 
 use crate::alliance::audit::Audit;
 use crate::format::import;
-use crate::{NodeId, Rejection};
+use crate::{KitRevocation, NodeId, Rejection};
 
 /// A site is its name: however many certificates it holds, it is enrolled, invited and counted once.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -22,6 +22,8 @@ pub struct Roster {
     convicted: BTreeSet<Name>,
     /// Every key ever enrolled, so that one that was replaced or revoked never returns.
     keys: BTreeSet<PublicKey>,
+    /// Each with the node whose kit listed it first.
+    in_kits: BTreeMap<KitRevocation, NodeId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,6 +46,12 @@ pub struct Revocations {
 impl Roster {
     /// Whether the holder of a root-signed membership is in good standing.
     pub fn check(&self, member: &Membership, now: Time) -> Result<(), Refusal> {
+        if let Some((listed, refusal)) = KitRevocation::of(member)
+            && self.in_kits.contains_key(&listed)
+            && !self.has_revoked(&listed)
+        {
+            return Err(refusal);
+        }
         match (member.role, self.sites.get(&member.name)) {
             (Role::Site, Some(site)) if site.membership.body.key == member.key => {
                 self.authorize(&member.name, now).map(drop)
@@ -83,6 +91,23 @@ impl Roster {
             staff: self.revoked_staff.clone(),
             nodes: self.revoked_nodes.clone(),
         }
+    }
+
+    /// Whether the log has yet to take this entry of that node's kit.
+    pub fn lacks(&self, node: NodeId, listed: &KitRevocation) -> bool {
+        !self.revoked_nodes.contains(&node) && !self.in_kits.contains_key(listed) && !self.has_revoked(listed)
+    }
+
+    /// The entries of kits that an operator could repeat as a revocation. `nodes` are the cluster's.
+    pub fn revoked_in_kits(&self, nodes: &BTreeSet<NodeId>) -> Vec<RevokedInKit> {
+        let open = self.in_kits.iter().filter(|(listed, _)| !self.has_revoked(listed));
+        let open =
+            open.filter(|(listed, _)| !matches!(listed, KitRevocation::Node(id) if !nodes.contains(id)));
+        let describe = |(listed, &node)| {
+            let (role, name) = self.whom(listed);
+            Some(RevokedInKit { node, role, name: name? })
+        };
+        open.filter_map(describe).collect()
     }
 
     /// A command that changes [`Self::revocations`] changes one of these numbers, which take no time to get.
@@ -146,7 +171,8 @@ impl Roster {
             if !names.insert(&member.name) || !keys.insert(member.key) {
                 return Err(Rejection::ListedTwice(name()));
             }
-            if self.keys.contains(&member.key) && !self.is_current(member) {
+            let is_revoked_in_a_kit = self.in_kits.contains_key(&KitRevocation::SiteKey(member.key));
+            if is_revoked_in_a_kit || self.keys.contains(&member.key) && !self.is_current(member) {
                 return Err(Rejection::KeyUsedBefore(name()));
             }
         }
@@ -199,7 +225,7 @@ impl Roster {
         self.keys.extend(later.site_keys.iter().chain(&later.convicted_keys));
         revoked.extend(later.staff.iter().filter(|&it| self.revoked_staff.insert(it.clone())).cloned());
         for &id in later.nodes.iter().filter(|&&id| self.revoked_nodes.insert(id)) {
-            revoked.push((Role::Node { id }, format!("node-{id}").parse().expect("it is a valid name")));
+            revoked.push((Role::Node { id }, name_of_node(id)));
         }
         for (role, name) in revoked.iter().cloned() {
             audit.record(AllianceEvent::StillRevoked { role, name });
@@ -207,7 +233,19 @@ impl Roster {
         revoked
     }
 
+    pub(crate) fn note_kit(&mut self, node: NodeId, members: Vec<KitRevocation>, audit: &mut Audit) {
+        for listed in members {
+            if self.lacks(node, &listed) {
+                let (role, name) = self.whom(&listed);
+                let key = if let KitRevocation::SiteKey(key) = listed { Some(key) } else { None };
+                audit.record(AllianceEvent::RevokedInKit { node, role, name, key });
+                self.in_kits.insert(listed, node);
+            }
+        }
+    }
+
     pub(crate) fn revoke_node(&mut self, node: NodeId, by: &Name, audit: &mut Audit) {
+        self.in_kits.retain(|_, listed_by| *listed_by != node);
         if self.revoked_nodes.insert(node) {
             audit.record(AllianceEvent::NodeRevoked { node, by: by.clone() });
         }
@@ -229,6 +267,30 @@ impl Roster {
     /// Whether the site can still speak with this key, for all that the log can tell without a clock.
     pub(crate) fn still_has(&self, member: &Membership) -> bool {
         self.is_current(member) && !self.convicted.contains(&member.name)
+    }
+
+    /// Whether an operator or a restore has shut this member out.
+    fn has_revoked(&self, listed: &KitRevocation) -> bool {
+        match listed {
+            KitRevocation::SiteKey(key) => {
+                self.keys.contains(key) && self.site_with(key).is_none_or(|site| self.revoked.contains(site))
+            }
+            KitRevocation::Staff(role, name) => self.revoked_staff.contains(&(*role, name.clone())),
+            KitRevocation::Node(id) => self.revoked_nodes.contains(id),
+        }
+    }
+
+    /// A key that no enrolled site has now has no name.
+    fn whom(&self, listed: &KitRevocation) -> (Role, Option<Name>) {
+        match listed {
+            KitRevocation::SiteKey(key) => (Role::Site, self.site_with(key).cloned()),
+            KitRevocation::Staff(role, name) => (*role, Some(name.clone())),
+            &KitRevocation::Node(id) => (Role::Node { id }, Some(name_of_node(id))),
+        }
+    }
+
+    fn site_with(&self, key: &PublicKey) -> Option<&Name> {
+        self.sites.iter().find(|(_, site)| site.membership.body.key == *key).map(|(name, _)| name)
     }
 
     fn is_current(&self, member: &Membership) -> bool {
@@ -266,6 +328,11 @@ impl From<import::Roster> for Roster {
             revoked_nodes: old.revoked_nodes,
             convicted: old.convicted_sites,
             keys: old.keys,
+            in_kits: BTreeMap::new(),
         }
     }
+}
+
+fn name_of_node(id: NodeId) -> Name {
+    format!("node-{id}").parse().expect("it is a valid name")
 }

@@ -136,6 +136,11 @@ pub enum Command {
         /// Other studies' versions that have the values of this one's first model, under other hashes.
         same_values: Vec<Digest>,
     },
+    /// The kit of this replica lists these members as revoked.
+    RevokedInKit {
+        node: NodeId,
+        members: Vec<crate::KitRevocation>,
+    },
 }
 
 impl Entry {

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Digest, Name, Role, Rotation, Signed};
+use wardround_identity::{Digest, Name, Role, Rotation, Signed, Time};
 use wardround_merkle::Frontier;
-use wardround_protocol::AllianceEvent;
+use wardround_protocol::{AllianceEvent, BackupStatus};
 
 use crate::alliance::audit::Audit;
 use crate::{Applied, Authority, Ledger, NodeId, Outcome, Revocations, Studies, Study};
@@ -51,6 +51,16 @@ impl Backup {
 
     pub fn audit_frontier(&self) -> &Frontier {
         self.ledger.audit_frontier()
+    }
+
+    /// When it was taken, which is the time of its last audit line.
+    pub fn taken_at(&self) -> Time {
+        self.ledger.audit.last_at
+    }
+
+    /// What the cluster's status said of backups at that moment.
+    pub fn backup_status(&self) -> BackupStatus {
+        self.ledger.backup_status()
     }
 
     pub fn signed_audit_size(&self) -> u64 {
@@ -102,16 +112,23 @@ impl Ledger {
         (revoked, lines)
     }
 
-    /// Suspends the rules for deleting if a forced start came between the last decision and one of this term. That start may
-    /// have given up a later rule. The terms show it, as `history.rs` of the replica explains.
-    pub(super) fn allow_for_a_forced_start(&mut self, term: u64) {
-        const TERMS_PER_HISTORY: u64 = 1_000_000;
-        let is_forced = term % TERMS_PER_HISTORY < TERMS_PER_HISTORY / 2;
-        // A founding or a restore may begin with a forced start, which gives nothing up.
-        let has_come_since = self.term > 0 && term / TERMS_PER_HISTORY > self.term / TERMS_PER_HISTORY;
-        if is_forced && has_come_since {
+    /// The history of the log in which the last entry was made.
+    pub fn history(&self) -> u64 {
+        self.history
+    }
+
+    /// Call it before each entry, with the id of the log's history at that entry.
+    ///
+    /// A history begins whenever the log may have lost entries, as at a forced start or after a general power cut. A later
+    /// rule for deleting may be among those, so a rule acts only in the history in which it was given.
+    pub fn enter_history(&mut self, history: u64) {
+        if std::mem::replace(&mut self.history, history) != history {
             self.studies.iter_mut().for_each(Study::suspend_keep_rule);
         }
+    }
+
+    pub fn backup_status(&self) -> BackupStatus {
+        self.audit.backups.status
     }
 
     /// Agents ignore a list of nodes unless its revision is higher than any that they have seen, and the lost cluster's may

@@ -18,7 +18,7 @@ impl Ledger {
             rotation: old.rotation,
             requires_validation: old.requires_validation,
             restored_at: old.restored_at,
-            audit: Tail { frontier: old.audit_frontier, signed_size: 0, last_at: old.last_line_at },
+            audit: Tail { frontier: old.audit_frontier, last_at: old.last_line_at, ..Tail::default() },
             ..Self::default()
         };
         ledger.nodes.cluster_config = old.cluster_config;

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Membership, Name, PublicKey, Role, Signed, Time, codec};
 use wardround_merkle::Hash;
-use wardround_protocol::{Act, Authorship, Order, SiteMessage, Withdrawal};
+use wardround_protocol::{Act, Authorship, Operation, Order, SiteMessage, Withdrawal};
 
 use crate::alliance::audit::Audit;
 use crate::{Command, Ledger, Outcome, Rejection, Study};
@@ -15,7 +15,7 @@ use crate::{Command, Ledger, Outcome, Rejection, Study};
 pub(super) struct Orders {
     /// See [`Order::origin`].
     origin: Option<Hash>,
-    /// The id of every operation since then. Starting a study and archiving need none, since a repeat changes nothing.
+    /// The id of every operation since then. Starting a study, archiving and ending a backup need none, since a repeat changes nothing.
     spent: BTreeSet<u64>,
 }
 
@@ -46,7 +46,9 @@ impl Ledger {
                 self.check_order(by, &authorship, root, |order| {
                     order.id == *id && is(&order.act, Act::of(operation))
                 })?;
-                if !self.orders.spent.insert(*id) {
+                let is_harmless_twice =
+                    matches!(operation, Operation::EndBackup(_) | Operation::FinishBackup { .. });
+                if !is_harmless_twice && !self.orders.spent.insert(*id) {
                     return Err(Outcome::Rejected(Rejection::OrderSpent));
                 }
             }
@@ -69,6 +71,7 @@ impl Ledger {
             | Command::Join { .. }
             | Command::RequireValidation
             | Command::Compared { .. }
+            | Command::RevokedInKit { .. }
             | Command::Batch(_)
             | Command::FalseProof { .. }
             | Command::Stored { .. }

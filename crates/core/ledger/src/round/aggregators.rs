@@ -48,6 +48,7 @@ impl Entry {
             | Command::Archive { .. }
             | Command::RequireValidation
             | Command::Compared { .. }
+            | Command::RevokedInKit { .. }
             | Command::Recall { .. } => false,
         };
         is_allowed.then_some(self)

@@ -65,7 +65,7 @@ impl Study {
     }
 
     pub(crate) fn suspend_keep_rule(&mut self) {
-        self.versions.suspend_rule();
+        self.versions.suspend_rule(&self.needs());
     }
 
     /// Goes on in a new cluster. `open_round` was under way when the backup was made.

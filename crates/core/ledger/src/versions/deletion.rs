@@ -36,7 +36,8 @@ pub(super) struct Deletions {
     spared: BTreeSet<u64>,
 
     backups: Backups,
-    /// The cluster was restored, and the root may have ended the rule after the backup. So it waits to be given again.
+    /// The rule was given in another cluster or another history of the log, so the root may have ended it in entries that
+    /// are lost. It waits to be given again.
     is_suspended: bool,
     /// The latest backup lists the earlier versions that were not deleted by then.
     backed_up_before: u64,
@@ -78,7 +79,7 @@ impl Versions {
         self.standing_rule().map_or(left, kept).min(left)
     }
 
-    /// Whether the study has a rule that deletes nothing until it is given again, after a restore or a forced start.
+    /// Whether the study has a rule that deletes nothing until it is given again, after a restore, a forced start or a power cut.
     pub fn is_rule_suspended(&self) -> bool {
         self.deletions.is_suspended
     }
@@ -170,7 +171,7 @@ impl Versions {
     pub(crate) fn resume_from_backup(&mut self, needs: &Needs, audit: &mut Audit) {
         self.deletions.backups = Backups::default();
         self.delete_due(needs, audit);
-        self.suspend_rule();
+        self.suspend_rule(needs);
     }
 
     /// When the rule was signed, unless it is suspended.
@@ -187,8 +188,10 @@ impl Versions {
         self.deletions.spared.iter().filter_map(|&number| self.numbered(number))
     }
 
-    pub(crate) fn suspend_rule(&mut self) {
-        self.deletions.is_suspended |= self.standing_rule().is_some();
+    /// A rule that will delete nothing more is left alone, so that nobody is asked to give it again.
+    pub(crate) fn suspend_rule(&mut self, needs: &Needs) {
+        let deletes_at_saves = self.standing_rule().is_some_and(|rule| rule.every != Some(1));
+        self.deletions.is_suspended |= deletes_at_saves || !self.given_up(needs).is_empty();
     }
 
     fn standing_rule(&self) -> Option<&Retention> {
@@ -198,7 +201,12 @@ impl Versions {
     /// The permission to delete a finished study's versions is void if the study goes on.
     fn rule_in_force(&self, needs: &Needs) -> Option<&Retention> {
         let fits = |rule: &&Retention| needs.is_finished && rule.finished_at == Some(self.newest().number);
-        self.standing_rule().or(self.deletions.rule.as_ref().filter(fits))
+        self.standing_rule().or(self
+            .deletions
+            .rule
+            .as_ref()
+            .filter(fits)
+            .filter(|_| !self.is_rule_suspended()))
     }
 
     /// The number with which the last `count` versions begin.

@@ -25,6 +25,73 @@ fn a_rule_deletes_old_versions_at_once_and_then_with_each_save() {
 }
 
 #[test]
+fn a_rule_acts_only_in_the_history_in_which_it_was_given() {
+    let mut rig = at_version(3);
+    rig.ledger.enter_history(7);
+    retain(&mut rig, |_| {});
+    rig.ledger.enter_history(7);
+    save(&mut rig, 1);
+    assert_eq!(kept(&rig), [3, 4]);
+    let backup = begin_backup(&mut rig);
+    save(&mut rig, 1);
+    rig.ledger.enter_history(8);
+    rig.operate(Operation::EndBackup(backup));
+    save(&mut rig, 1);
+    assert_eq!(kept(&rig), [3, 4, 5, 6]);
+    retain(&mut rig, |_| {});
+    assert_eq!(kept(&rig), [5, 6]);
+
+    retain(&mut rig, |it| (it.every, it.signed_at) = (Some(1), Time(2)));
+    rig.ledger.enter_history(9);
+    assert!(!rig.ledger.study().unwrap().versions().is_rule_suspended(), "it deletes nothing anyway");
+}
+
+#[test]
+fn so_does_the_deletion_of_a_finished_study_that_a_backup_has_held_up() {
+    let mut rig = at_version(3);
+    assert_eq!(amend(&mut rig, 4), Outcome::Done);
+    save(&mut rig, 1);
+    let backup = begin_backup(&mut rig);
+    let delete = |it: &mut Retention| (it.last, it.finished_at) = (1, Some(4));
+    assert_eq!(retain(&mut rig, delete), Outcome::Done);
+    rig.ledger.enter_history(1);
+    rig.operate(Operation::EndBackup(backup));
+    assert_eq!(kept(&rig), [0, 1, 2, 3, 4]);
+    retain(&mut rig, delete);
+    assert_eq!(kept(&rig), [4]);
+}
+
+#[test]
+fn only_a_whole_backup_counts_and_its_own_lines_leave_it_current() {
+    let mut rig = at_version(1);
+    let take = |rig: &mut Rig| {
+        let id = begin_backup(rig);
+        let (taken_at, audit_lines) = (rig.now, rig.ledger.audit_frontier().size());
+        rig.operate(Operation::EndBackup(id));
+        Operation::FinishBackup { taken_at, audit_lines }
+    };
+    let first = take(&mut rig);
+    rig.operate(Operation::FinishBackup { taken_at: rig.now, audit_lines: u64::MAX });
+    assert_eq!(rig.ledger.backup_status().taken_at, None);
+    rig.operate(first.clone());
+    let (current, overtaken) = (rig.ledger.backup_status(), take(&mut rig));
+    assert!(current.taken_at.is_some() && current.behind_since.is_none());
+    assert_eq!(rig.ledger.backup_status(), current);
+
+    rig.play_until(Stage::Unmask);
+    let open = rig.ledger.backup_status();
+    assert!(open.lines_due > current.lines_due && open.urgent_lines == current.urgent_lines);
+    rig.play_until(Stage::Ended);
+    rig.operate(overtaken);
+    let behind = rig.ledger.backup_status();
+    assert!(behind.urgent_lines > current.urgent_lines && behind.behind_since.is_some());
+    for finish in [take(&mut rig), first] {
+        rig.operate(finish);
+        assert_eq!(rig.ledger.backup_status().behind_since, None);
+    }
+}
+
+#[test]
 fn nothing_is_deleted_without_the_roots_latest_signature_for_this_study() {
     let mut rig = at_version(3);
     let foreign = Retention { study: Digest::of(b"other"), ..rule(&rig) };

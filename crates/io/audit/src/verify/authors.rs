@@ -196,6 +196,7 @@ impl Authors {
                 return (self.rounds_ended_at != Some(at)).then(|| "an operator".into());
             }
             AllianceEvent::NodesChanged { .. }
+            | AllianceEvent::RevokedInKit { .. }
             | AllianceEvent::NodeMoved { .. }
             | AllianceEvent::ClusterRestored
             | AllianceEvent::RestoredClusterFormed

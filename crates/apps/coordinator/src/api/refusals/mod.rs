@@ -244,7 +244,9 @@ impl Pace {
         match reason {
             Refusal::UnknownCredential => Self::Stranger,
             // A site that was admitted and never enrolled cannot be revoked either.
-            Refusal::Revoked | Refusal::MembershipEnded | Refusal::NotEnrolled => Self::FormerMember,
+            Refusal::Revoked | Refusal::RevokedInKit | Refusal::MembershipEnded | Refusal::NotEnrolled => {
+                Self::FormerMember
+            }
             _ => Self::Member,
         }
     }

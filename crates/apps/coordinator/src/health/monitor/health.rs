@@ -35,6 +35,7 @@ impl Monitor {
         let mut status = self.status(study);
         if !matches!(member.role, Role::Operator | Role::Auditor) {
             (status.retry_wait, status.coverage) = (None, None);
+            (status.backup, status.revoked_in_kits) = (None, Vec::new());
             status.aborts.iter_mut().for_each(|aborts| aborts.failing.clear());
             if let Some(wait) = &mut status.cap_wait {
                 (wait.heaviest, wait.needed_cap) = (None, None);
@@ -110,6 +111,8 @@ impl Monitor {
             sites_enrolled,
             sites_online,
             standings,
+            backup: Some(ledger.backup_status()),
+            revoked_in_kits: ledger.roster().revoked_in_kits(&ledger.cluster_config().nodes()),
             node: self.log.boot_id.node,
             silent_nodes: self.silent_nodes(),
             leader: replica.leader.filter(|_| replica.in_touch),

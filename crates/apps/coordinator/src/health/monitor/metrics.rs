@@ -19,7 +19,7 @@ use prometheus_client::registry::Registry;
 use serde::Serialize;
 use wardround_identity::Time;
 use wardround_ledger::{Ledger, Round, Study};
-use wardround_protocol::{EncodingStatus, Health, SicknessCause, Stage, Status};
+use wardround_protocol::{BackupStatus, EncodingStatus, Health, SicknessCause, Stage, Status};
 
 use super::health::Monitor;
 use crate::intake::Effort;
@@ -52,6 +52,7 @@ pub fn encode(monitor: &Monitor, tallies: &Tallies) -> String {
     // Until then its ledger is from the past, and would set off alerts about the studies.
     if monitor.lifecycle.is_caught_up() {
         gauges.extend(of_roster(&monitor.log.ledger(), monitor.log.now()));
+        gauges.extend(of_backups(monitor.log.ledger().backup_status(), monitor.log.now()));
         register_studies(monitor, tallies, &mut registry);
     }
     for (name, help, value) in gauges {
@@ -221,6 +222,11 @@ fn of_study(status: &Status, study: &Study, tallies: &Tallies) -> Gauges {
     vec![
         ("study_running", "1 if the study should be saving versions", running.into()),
         ("study_retry_blocked", "1 if the next step cannot be taken safely", status.retry_blocked.into()),
+        (
+            "study_keep_rule_suspended",
+            "1 if the rule for deleting waits to be given again",
+            status.keep_rule_suspended.into(),
+        ),
         ("study_version", "The newest saved version", status.version as f64),
         ("study_last_version", "The version with which the study ends", status.rounds as f64),
         (
@@ -302,6 +308,22 @@ fn of_roster(ledger: &Ledger, now: Time) -> Gauges {
             "sites_membership_end_seconds",
             "When the first one ends",
             ends.min().map_or(f64::INFINITY, seconds),
+        ),
+    ]
+}
+
+fn of_backups(backup: BackupStatus, now: Time) -> Gauges {
+    let since = |time| now.since(time).as_secs_f64();
+    vec![
+        (
+            "backup_age_seconds",
+            "Since the latest whole backup was taken, or +Inf if there has been none",
+            backup.taken_at.map_or(f64::INFINITY, since),
+        ),
+        (
+            "backup_behind_seconds",
+            "Since the first change that no backup has, or 0 if there is none",
+            backup.behind_since.map_or(0.0, since),
         ),
     ]
 }

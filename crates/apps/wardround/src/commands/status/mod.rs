@@ -1,5 +1,6 @@
 //! `wardround status`: how far the study has got.
 
+mod upkeep;
 mod waiting;
 
 use std::time::Duration;
@@ -8,7 +9,7 @@ use anyhow::{Result, bail};
 use console::Term;
 use serde::Serialize;
 use wardround_client::{Client, Error};
-use wardround_identity::Name;
+use wardround_identity::{Name, Time};
 use wardround_model::Metrics;
 use wardround_program::output::{self, Output};
 use wardround_protocol::privacy::Privacy;
@@ -164,9 +165,6 @@ impl Screen {
     }
 }
 
-const SUSPENDED_RULE: &str = "nothing since the restore or forced start, which may have lost a later rule of the root; give \
-    its latest to `wardround study keep` again";
-
 fn describe(status: &Status) -> String {
     let study = match &status.study {
         Some(name) => format!("{name}, version {} of {}", status.version, status.rounds),
@@ -198,7 +196,9 @@ fn describe(status: &Status) -> String {
                 .map(|it| format!("{it:.2} times the slowest sites' training; {}", status.time_spent)),
         ),
         ("left out", status.coverage.as_ref().and_then(Coverage::warning)),
-        ("deleting", status.keep_rule_suspended.then(|| SUSPENDED_RULE.into())),
+        ("deleting", upkeep::suspended_rule(status)),
+        ("backup", upkeep::backup(status, Time::now())),
+        ("revoked", upkeep::revoked_in_kits(status)),
         ("others", (!others.is_empty()).then(|| others.join(", "))),
         ("cluster", Some(cluster(status))),
         ("down", silent_nodes(status)),

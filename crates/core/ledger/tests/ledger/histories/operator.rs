@@ -42,6 +42,7 @@ const ACTS: &[(Act, u32)] = &[
     (History::back_up, 4),
     (History::follow_a_backup, 2),
     (History::restore_the_cluster, 2),
+    (History::begin_a_history_of_the_log, 1),
     (History::archive, 1),
     (History::renew, 1),
     (History::revoke, 1),
@@ -247,12 +248,20 @@ impl History {
     }
 
     fn follow_a_backup(&mut self) {
-        let Some(Moment { id, .. }) = self.some_backup() else { return };
-        self.rig.operate(if self.rng.random() {
-            Operation::EndBackup(id)
-        } else {
-            Operation::ProlongBackup(id)
+        let Some(Moment { id, backup, .. }) = self.some_backup() else { return };
+        let (taken_at, audit_lines) = (backup.taken_at(), backup.audit_frontier().size());
+        self.rig.operate(match self.rng.random_range(0..5) {
+            0 => Operation::FinishBackup { taken_at, audit_lines },
+            1 | 2 => Operation::EndBackup(id),
+            _ => Operation::ProlongBackup(id),
         });
+    }
+
+    /// As after a forced start or a general power cut.
+    fn begin_a_history_of_the_log(&mut self) {
+        let next = self.rig.ledger.history() + 1;
+        self.rig.ledger.enter_history(next);
+        self.promises.lock().unwrap().forget_the_rule();
     }
 
     fn restore_the_cluster(&mut self) {

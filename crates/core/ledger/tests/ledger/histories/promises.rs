@@ -110,6 +110,11 @@ impl Promises {
         self.keeping.backups.insert(id, (now, listed));
     }
 
+    /// No version may be deleted until a rule is given again.
+    pub fn forget_the_rule(&mut self) {
+        (self.keeping.rule, self.keeping.judged_before) = (None, None);
+    }
+
     /// The cluster was restored from the backup of an `earlier` moment, which wrote these lines.
     pub fn go_on_from(&mut self, earlier: Self, ledger: &Ledger, lines: &[String]) {
         let Self { broken, last_round, last_saved, .. } = std::mem::take(self);

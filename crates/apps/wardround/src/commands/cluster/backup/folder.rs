@@ -4,13 +4,14 @@
 //! ledger is taken in turn.
 
 use std::collections::BTreeSet;
+use std::fmt;
 use std::fs::{self, File, TryLockError};
-use std::io::{self, BufRead, BufReader, ErrorKind};
+use std::io::{self, BufRead, BufReader, ErrorKind, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use rustix::fs::OFlags;
 use tempfile::{Builder, NamedTempFile};
 use tokio::time::{Instant, sleep};
@@ -22,7 +23,9 @@ use wardround_program::files::NewFile;
 const RUNNING: &str = ".running";
 /// The run that replaces the ledger holds the lock on this file.
 const REPLACING: &str = ".replacing";
-/// How long a run waits for that lock. Its holder only syncs and renames a few files.
+/// The models that the folder had when it was first followed, one name on each line. Following never removes these.
+const BEFORE_FOLLOWING: &str = ".before-following";
+/// How long a run waits for its turn to replace the ledger. Its holder only syncs and renames a few files.
 const LONGEST_WAIT: Duration = Duration::from_secs(120);
 
 pub struct Folder {
@@ -31,6 +34,10 @@ pub struct Folder {
     first_ledger: Option<Digest>,
     _running: File,
 }
+
+/// The folder's backup is one that the cluster does not go on from.
+#[derive(Debug)]
+pub struct OtherHistory(PathBuf);
 
 /// All of a new backup but its models, in files that have yet to take their names.
 pub struct Draft {
@@ -68,6 +75,19 @@ impl Folder {
         open().with_context(|| format!("cannot use {} for a backup", path.display()))
     }
 
+    /// An earlier backup may be the last to hold a version that the root's rule has deleted, and somebody may rely on that.
+    pub fn begin_following(&self) -> Result<()> {
+        let list = self.path.join(BEFORE_FOLLOWING);
+        if list.try_exists()? {
+            return Ok(());
+        }
+        let mut file = self.new_file(&list)?;
+        for entry in fs::read_dir(self.path.join(MODELS))? {
+            file.append(format!("{}\n", entry?.file_name().display()).as_bytes())?;
+        }
+        file.finish()
+    }
+
     pub fn model(&self, hash: Digest) -> PathBuf {
         self.path.join(MODELS).join(hash.to_string())
     }
@@ -91,6 +111,21 @@ impl Folder {
         give_to_owner_of(&self.path, file.as_file()).map(|()| file)
     }
 
+    /// How many audit lines the folder's ledger names, if it can be read.
+    pub fn audit_lines(&self) -> u64 {
+        let held = read_ledger(&self.path).ok().flatten().and_then(|bytes| Snapshot::from_bytes(&bytes).ok());
+        held.map_or(0, |held| held.audit_lines())
+    }
+
+    /// Copies up to this many lines of the folder's audit log, as far as they can be read. Returns their number.
+    pub fn copy_audit(&self, lines: u64, to: &mut impl Write) -> io::Result<u64> {
+        let Ok(file) = File::open(self.path.join(AUDIT)) else { return Ok(0) };
+        let mut readable = BufReader::new(file).split(b'\n').map_while(Result::ok).take(lines as usize);
+        readable.try_fold(0, |count, line| {
+            to.write_all(&line).and_then(|()| to.write_all(b"\n")).map(|()| count + 1)
+        })
+    }
+
     /// Fails if the folder holds another history than the draft's.
     pub fn check(&self, draft: &Draft) -> Result<()> {
         self.held(draft).map(drop)
@@ -98,8 +133,21 @@ impl Folder {
 
     /// Makes the draft the folder's backup, and returns the snapshot that the folder then has. `lacking` are the draft's
     /// files that could not be fetched.
-    pub async fn replace(&self, draft: Draft, lacking: &BTreeSet<Digest>) -> Result<Snapshot> {
-        let _turn = self.turn_to_replace().await?;
+    pub async fn replace(
+        &self,
+        draft: Draft,
+        lacking: &BTreeSet<Digest>,
+        follows_deletions: bool,
+    ) -> Result<Snapshot> {
+        let turn = lock_file(&self.path, REPLACING)?;
+        ensure!(
+            wait_for(|| turn.try_lock()).await?,
+            "a restore from {} runs, or another backup into it hangs; end it, and back up again",
+            self.path.display()
+        );
+        // A run that follows the cluster may have removed a model since this one found it.
+        let listed = draft.snapshot.versions().into_values().flatten().map(|version| version.hash);
+        let lacking = &(lacking | &listed.filter(|&hash| !self.model(hash).exists()).collect());
         let is_no_worse = match self.held(&draft)? {
             Held::Later(snapshot) => return Ok(snapshot),
             Held::Nothing => true,
@@ -123,6 +171,9 @@ impl Folder {
         ledger.append(&snapshot.to_bytes())?;
         ledger.finish()?;
         self.remove_other_optimizer_states(&snapshot)?;
+        if follows_deletions {
+            self.remove_deleted_models(&snapshot)?;
+        }
         Ok(snapshot)
     }
 
@@ -139,29 +190,16 @@ impl Folder {
                 .then(|| if ledger.is_some() { Held::Earlier(None) } else { Held::Nothing }),
             None => ledger.is_none().then_some(Held::Nothing),
         };
-        held.with_context(|| {
-            format!(
-                "{} holds a backup that this cluster does not go on from, so it is left as it is. If the cluster has \
-                 lost its data, restore that backup. Otherwise back up into another folder",
-                self.path.display()
-            )
-        })
+        held.ok_or_else(|| OtherHistory(self.path.clone()).into())
     }
 
-    async fn turn_to_replace(&self) -> Result<File> {
-        let (file, deadline) = (lock_file(&self.path, REPLACING)?, Instant::now() + LONGEST_WAIT);
-        loop {
-            match file.try_lock() {
-                Ok(()) => return Ok(file),
-                Err(TryLockError::Error(error)) => return Err(error.into()),
-                Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
-                    sleep(LONGEST_WAIT / 1000).await
-                }
-                Err(TryLockError::WouldBlock) => {
-                    bail!("another backup into {} hangs; end it, and back up again", self.path.display())
-                }
-            }
-        }
+    fn remove_deleted_models(&self, snapshot: &Snapshot) -> Result<()> {
+        let list = self.path.join(BEFORE_FOLLOWING);
+        let earlier = fs::read_to_string(&list).with_context(|| {
+            format!("cannot read {}; remove it, and start this command again", list.display())
+        })?;
+        let deleted = &snapshot.deleted_files() - &earlier.lines().filter_map(|it| it.parse().ok()).collect();
+        Ok(remove_files(&self.path.join(MODELS), |name| name.parse().is_ok_and(|it| deleted.contains(&it)))?)
     }
 
     fn remove_other_optimizer_states(&self, snapshot: &Snapshot) -> io::Result<()> {
@@ -170,6 +208,38 @@ impl Folder {
             let state = name.strip_prefix(OPTIMIZER_STATE).and_then(|hash| hash.parse().ok());
             state.is_some_and(|hash| !states.contains(&hash))
         })
+    }
+}
+
+impl fmt::Display for OtherHistory {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            f,
+            "{} holds a backup that this cluster does not go on from, so it is left as it is. If the cluster has lost its \
+             data, restore that backup. Otherwise back up into another folder",
+            self.0.display()
+        )
+    }
+}
+
+impl std::error::Error for OtherHistory {}
+
+/// Keeps every run from replacing the backup in this folder while the result is held, as far as the folder can be locked.
+pub async fn keep_still(folder: &Path) -> Option<File> {
+    let file = File::open(folder.join(REPLACING)).ok()?;
+    wait_for(|| file.try_lock_shared()).await.ok()?.then_some(file)
+}
+
+/// Whether the lock could be had within [`LONGEST_WAIT`].
+async fn wait_for(try_lock: impl Fn() -> Result<(), TryLockError>) -> io::Result<bool> {
+    let deadline = Instant::now() + LONGEST_WAIT;
+    loop {
+        match try_lock() {
+            Ok(()) => return Ok(true),
+            Err(TryLockError::Error(error)) => return Err(error),
+            Err(TryLockError::WouldBlock) if Instant::now() < deadline => sleep(LONGEST_WAIT / 1000).await,
+            Err(TryLockError::WouldBlock) => return Ok(false),
+        }
     }
 }
 
