@@ -4,7 +4,7 @@ CARGO_TARGET_DIR ?= $(CURDIR)/target
 # Python code runs straight from the checkout.
 export PYTHONPATH := $(CURDIR)/python
 
-.PHONY: bench bench-flare demo test quick lint lint-structure lint-rust lint-python doc built tools suites pure-suites pure-units four-seeds rust-units rust-docs rust-s3 wheel planted-bugs safeguards searches fuzz samples services-test
+.PHONY: bench bench-flare demo test quick lint lint-structure lint-rust lint-python doc built tools suites rust-tests rust-s3 rust-docs python-tests pure-tests four-seeds wheel planted-bugs safeguards searches fuzz samples services-test
 
 # `DEMO=--stay` keeps the dashboard up after the study.
 demo: .venv-demo/ready
@@ -23,20 +23,20 @@ bench-flare: .venv-frameworks/ready
 	cargo build --release --locked -p wardround
 	.venv-frameworks/bin/python bench/flare/compare.py $(CARGO_TARGET_DIR)/release/wardround $(BENCH)
 
-# Installing overlaps the build. The suites mostly wait for processes, so a large machine runs several at once.
-JOBS ?= $(shell echo $$(( ($$(nproc) + 4) / 5 )))
+# Each step begins as soon as what it needs is there, so installing and linting overlap the build and the tests.
+# Every failure is reported, and the last lines of each runner name its failed and its slowest tests.
 test:
-	$(MAKE) --jobs lint-rust doc built tools
-	$(MAKE) lint-python
-	$(MAKE) --jobs=$(JOBS) --output-sync=target --keep-going --no-print-directory suites
+	$(MAKE) --jobs --output-sync=target --keep-going --no-print-directory lint suites
 
 # What to run after each small change: the Rust linters, every test of the crates that do no I/O, and four seeds.
 # A seed plays whole studies with the real nodes and agents, under faults.
 quick:
-	$(MAKE) --jobs lint-rust built
-	$(MAKE) --jobs=$(JOBS) --output-sync=target --keep-going --no-print-directory pure-suites
+	$(MAKE) --jobs --output-sync=target --keep-going --no-print-directory lint-rust pure-tests four-seeds
 
 lint: lint-rust lint-python doc
+
+# Cargo locks a folder while it builds there, so the linters have their own. They need nothing optimized.
+LINT_BUILD = --workspace --locked --target-dir $(CARGO_TARGET_DIR)/lint --config 'profile.dev.package."*".opt-level = 0'
 
 lint-structure:
 	$(PYTHON) scripts/check_dependencies.py
@@ -48,58 +48,60 @@ lint-rust: lint-structure
 	test -z "$$(cargo tree --workspace --locked --edges no-dev --invert wardround-planted --depth 0 --format '{f}' || echo failed)"
 	! grep -rnE '(^|[^_[:alnum:]])simulate\(' crates --include='*.rs' --exclude-dir=tests | grep -v 'pub fn simulate('
 	cargo fmt --all --check
-	cargo clippy --workspace --all-targets --locked -- -D warnings
+	nice cargo clippy $(LINT_BUILD) --all-targets -- -D warnings
 
 lint-python: .venv/ready
 	.venv/bin/ruff format --check
 	.venv/bin/ruff check
 	.venv/bin/mypy
 
-# The reference for people who change the code, in target/doc. A broken link in a comment fails it.
+# The reference for people who change the code, in target/lint/doc. A broken link in a comment fails it.
 doc:
-	RUSTDOCFLAGS="-D warnings" cargo doc --workspace --no-deps --document-private-items --locked
+	RUSTDOCFLAGS="-D warnings" nice cargo doc $(LINT_BUILD) --no-deps --document-private-items
 
 # Every suite names the whole workspace, so that all share this one build. It makes both programs too.
 CARGO_TEST = cargo test --workspace --locked
 built:
 	$(CARGO_TEST) --no-run
 
-tools: .venv/ready .venv-frameworks/ready .venv-moto/ready .venv-accounting/ready .tools/promtool
+tools: .venv/ready .venv-frameworks/ready .venv-moto/ready .venv-accounting/ready .tools/promtool .tools/bin/cargo-nextest
 	scripts/test-tools
 
-# Each is a target of its own, such as `make rust/ledger` or `make pytest/doctor`. The longest come first.
-suites_of = $(basename $(notdir $(wildcard $(1:%=%/tests/*.rs)) $(patsubst %/main.rs,%,$(wildcard $(1:%=%/tests/*/main.rs)))))
-RUST_SUITES = $(call suites_of,crates/*/* testing/*)
-PYTHON_SUITES = $(patsubst python/tests/test_%.py,%,$(wildcard python/tests/test_*.py))
-SUITES = rust/seeds rust/sim rust/inquest rust-units $(PYTHON_SUITES:%=pytest/%) $(RUST_SUITES:%=rust/%) rust-s3 rust-docs
+# Both runners schedule single tests, and each runs this many at once. `.config/nextest.toml` limits the heavy ones.
+JOBS ?= $(shell echo $$(( ($$(nproc) * 3 + 3) / 4 )))
+NEXTEST = PATH="$(CURDIR)/.venv-moto/bin:$$PATH" .tools/bin/cargo-nextest nextest run --workspace --locked --test-threads $(JOBS)
+# By default, runs of pytest share numbered folders, and one that ends can delete that of another.
+pytest = folder="$$(mktemp -d -t pytest-XXXXXX)" && \
+	WARDROUND=$(CARGO_TARGET_DIR)/debug/wardround .venv/bin/pytest --basetemp="$$folder" $(1) && \
+	{ rm -rf "$$folder" || true; }
 
-suites: $(SUITES)
+suites: rust-tests rust-s3 rust-docs python-tests
 
-pure-suites: rust/ledger rust/hostile $(addprefix rust/,$(call suites_of,crates/core/*)) pure-units four-seeds
+rust-tests: built tools
+	$(NEXTEST)
 
-pure-units: built
-	$(CARGO_TEST) --lib --config 'target."cfg(unix)".runner = "$(CURDIR)/scripts/core-only"'
-
-four-seeds: built
-	$(CARGO_TARGET_DIR)/debug/wardround-dst --seeds 0..4
-
-rust/%: built
-	$(CARGO_TEST) --test $*
-
-rust-units: built
-	$(CARGO_TEST) --lib --bins
+rust-s3: built tools
+	$(NEXTEST) --run-ignored only --test alliance s3_store
 
 rust-docs: built
 	$(CARGO_TEST) --doc
 
-rust-s3: built tools
-	PATH="$(CURDIR)/.venv-moto/bin:$$PATH" $(CARGO_TEST) --test alliance -- --ignored s3_store
+python-tests: built tools
+	$(call pytest,--numprocesses $(JOBS) --dist worksteal --durations 10)
 
-# By default, runs of pytest share numbered folders, and one that ends can delete that of another.
+CORE_CRATES = $(notdir $(wildcard crates/core/*))
+pure-tests: built .tools/bin/cargo-nextest
+	$(NEXTEST) $(CORE_CRATES:%=--filterset 'package(=wardround-%)')
+
+four-seeds: built
+	$(CARGO_TARGET_DIR)/debug/wardround-dst --seeds 0..4
+
+# One suite, such as `make rust/ledger` or `make pytest/doctor`.
+rust/%: built
+	$(CARGO_TEST) --test $*
+
 pytest/%: built tools
-	folder="$$(mktemp -d -t pytest-XXXXXX)" && \
-	WARDROUND=$(CARGO_TARGET_DIR)/debug/wardround .venv/bin/pytest --basetemp="$$folder" python/tests/test_$*.py && \
-	{ rm -rf "$$folder" || true; }
+	$(call pytest,python/tests/test_$*.py)
 
 # The command, the Python package and the service files in one file, for machines with this one's processor.
 # Zig links it against glibc 2.28, which RHEL 8 has, whatever this machine has. maturin checks the result.
@@ -147,6 +149,13 @@ fuzz:
 	mkdir -p .tools
 	if command -v promtool; then ln -s "$$(command -v promtool)" $@; else \
 		cd .tools && apt-get download -qq prometheus && dpkg-deb -x prometheus_*.deb . && ln -s usr/bin/promtool; fi
+
+# It only starts processes, so an unoptimized build will do.
+.tools/bin/cargo-nextest:
+	mkdir -p $(@D)
+	if command -v cargo-nextest; then ln -s "$$(command -v cargo-nextest)" $@; else \
+		cargo install --quiet --locked --debug --root .tools --target-dir .tools/build cargo-nextest@0.9.148 && \
+		rm -rf .tools/build; fi
 
 # The demo needs no PyTorch.
 .venv-demo/ready: PACKAGES = 'numpy>=1.24'
