@@ -608,6 +608,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 
 [The README](../README.md#known-issues) sorts these by the harm that they do.
 
+- [A restart resets the schedule of a FLARE script that is launched once, and a Flower client's kept state](bug-restart-resets-a-clients-state.md)
 - [A blurred loss can be further off than its stated error](bug-blurred-loss.md)
 - [A confined trainer keeps the network, its user's other rights and copies of the kit](bug-trainer-keeps-rights.md)
 - [A contested tensor names the honest site whose update differs](bug-contested-tensor.md)

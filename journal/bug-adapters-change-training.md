@@ -36,6 +36,6 @@ All are now passed on, or refused. The total is the signed `max_rounds` and not 
 
 The seeds change when the loop begins, so a split that was drawn before it stays the same. A script without a loop keeps its seeds, as it does under FLARE. The refusal looks for schedules, iterators, and variables that the loop reads before it sets them. A harmless counter costs one option. It misses a position that another library keeps, and TensorFlow's own generators get no new seeds. Keras itself was not run.
 
-With `--launch-once` or `--state keep`, a restart still loses the state, as the end of a client's process does in both frameworks. The site's log says so.
+With `--launch-once` or `--state keep`, [a restart still loses the state](bug-restart-resets-a-clients-state.md).
 
 **The tests** are in [`test_framework_facts.py`](../python/tests/test_framework_facts.py).

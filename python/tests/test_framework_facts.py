@@ -10,6 +10,7 @@ import pytest
 import wardround
 from agent import Agent
 from alliance import SMALLEST_STUDY
+from known_issue import known_issue, promise
 from test_other_clients import FLOWER_APP, flare_site
 
 NOTE = "import json, sys\nnote = lambda it: print(json.dumps(it), file=open(sys.argv[-1], 'a'), flush=True)\n"
@@ -133,6 +134,7 @@ CARRIED = {
     "`group['lr']`": ("groups = [{'lr': 0.1}]", "for group in groups: group['lr'] /= 2"),
     "`step`": ("step = 0\ndef train():\n    global step\n    step += 1", "train()"),
     "`batches.at`": (f"{BATCHES}\nbatches = Batches()", "batches.take()"),
+    "`order`": ("order = list(range(48))", "order.pop()"),
     "`split`": ("split = None", "split = split or random.random()"),
 }
 
@@ -153,6 +155,17 @@ def test_it_runs_as_it_is_declared_to(frameworks_python, model, option, rates):
     with site(loop("rate = 8", "rate /= 2; note(rate)"), frameworks_python, option) as agent:
         play(agent, model)
     assert notes() == rates
+
+
+@known_issue("restart-resets-a-clients-state")
+def test_a_script_that_is_launched_once_goes_on_with_its_schedule_after_a_restart(
+    frameworks_python, model, capfd
+):
+    for versions in (0, 1), (2,):
+        with site(loop("rate = 8", "rate /= 2; note(rate)"), frameworks_python, "--launch-once") as agent:
+            play(agent, model, versions)
+    assert "so the variable `rate` has begun anew" in capfd.readouterr().err
+    promise(notes() == [4, 2, 1], f"the rates were {notes()}")
 
 
 def test_a_task_that_scores_an_earlier_version_does_not_move_a_schedule(frameworks_python, model):

@@ -111,8 +111,8 @@ class ClientAPI(InProcessClientAPI):  # type: ignore[misc]
             raise UnsupportedError("optimizer_params cannot be aggregated; only the model's params are")
         if not self._has_sent:
             self._refuse_to_lose(_carried.schedules_of_lightning())
-            if self._options.launch_once and self._first_step and (schedules := _carried.schedules()):
-                warn_once(f"the script has started in round {self._first_step}, so {schedules[0]} began anew")
+            if self._options.launch_once:
+                self._warn_of_restart(_carried.schedules())
         weights = _params.new_weights(task, model.params, are_steps=model.params_type == ParamsType.DIFF)
         self._report(task, model.metrics)
         # As in FLARE, a script may leave out the tensors that it does not train.
@@ -198,9 +198,10 @@ class ClientAPI(InProcessClientAPI):  # type: ignore[misc]
     def _begin(self) -> None:
         """The script has set itself up, and comes to its first round."""
         script = _carried.callers()
-        if self._options.launch_once is None:
-            self._refuse_to_lose(list(_carried.carried(script)))
+        carried = [] if self._options.launch_once is False else list(_carried.carried(script))
+        self._refuse_to_lose(carried)
         self._first_step = task.step if (task := self._current()) else 0
+        self._warn_of_restart(carried)
         # Under FLARE, the earlier rounds of a loop would have moved its generators on from their seeds.
         if self._first_step and any(caller.loop for caller in script):
             draw_new_seeds(find_generators(), salt=str(self._first_step).encode())
@@ -214,6 +215,10 @@ class ClientAPI(InProcessClientAPI):  # type: ignore[misc]
                 f"begin anew in every round. {_LAUNCH_ONCE}. If beginning anew does no harm, add "
                 "--launch-each-round"
             )
+
+    def _warn_of_restart(self, carried: list[str]) -> None:
+        if carried and self._first_step:
+            warn_once(f"the script has started in round {self._first_step}, so {carried[0]} has begun anew")
 
     def _report(self, task: Task, metrics: Any) -> None:
         if metrics is not None and not isinstance(metrics, Mapping):

@@ -12,7 +12,7 @@ import linecache
 import numbers
 import sys
 import sysconfig
-from collections import ChainMap
+from collections import ChainMap, deque
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
@@ -111,6 +111,7 @@ def _variables(caller: Caller) -> Iterator[str]:
             it.id for it in ast.walk(loop) if isinstance(it, ast.Name) and isinstance(it.ctx, ast.Store)
         }
         names |= stored & set(_read_first(loop, set()))
+        names |= set(_consumed(loop)) - stored
         for target in _updated(loop):
             match target:
                 case ast.Subscript(slice=ast.Constant("lr")):
@@ -139,6 +140,16 @@ def _updated(code: ast.AST) -> Iterator[ast.expr]:
         elif isinstance(node, ast.Assign):
             parts = {ast.unparse(it) for it in ast.walk(node.value) if isinstance(it, ast.expr)}
             yield from (target for target in node.targets if ast.unparse(target) in parts)
+
+
+def _consumed(loop: _Loop) -> Iterator[str]:
+    """The lists and queues from which it takes items away."""
+    for node in ast.walk(loop):
+        match node:
+            case ast.Call(ast.Attribute(ast.Name(name), "pop" | "popleft" | "rotate")):
+                yield name
+            case ast.Subscript(ast.Name(name), _, ast.Del()):
+                yield name
 
 
 def _read_first(node: ast.AST, known: set[str]) -> Iterator[str]:
@@ -177,4 +188,4 @@ def _is_number(value: Any) -> bool:
 def _is_plain(value: Any) -> bool:
     """A network or a tensor is usually set again only to move it, as in `x = x.to(device)`."""
     is_array = hasattr(type(value), "__array__") and not is_torch(value)
-    return value is None or _is_number(value) or is_array or isinstance(value, list | tuple)
+    return value is None or _is_number(value) or is_array or isinstance(value, list | tuple | deque)
