@@ -36,6 +36,8 @@ All are now passed on, or refused. The total is the signed `max_rounds` and not 
 
 The seeds change when the loop begins, so a split that was drawn before it stays the same. A script without a loop keeps its seeds, as it does under FLARE. The refusal looks for schedules, iterators, and variables that the loop reads before it sets them. A harmless counter costs one option. It misses a position that another library keeps, and TensorFlow's own generators get no new seeds. Keras itself was not run.
 
+Passing on `total_rounds` was not enough for `--launch-once`. On real nodes a round was repeated, so the script trained four times for a schedule of three. The adapter now answers a repeat with the script's last result. It does so only three times, since that result may be why the round fails.
+
 With `--launch-once` or `--state keep`, [a restart still loses the state](bug-restart-resets-a-clients-state.md).
 
 **The tests** are in [`test_framework_facts.py`](../python/tests/test_framework_facts.py).

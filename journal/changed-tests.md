@@ -1750,7 +1750,7 @@ These have had no second reader yet.
 | `test_ranks.py`, `ranks_site.py` | Scripts without shards pass `sharded=False`. One test of the refusal replaces the two of equal shards, one of which was expected to fail. |
 | `test_one_hot_labels_are_not_taken…` | It is now `test_a_table_of_labels_is_refused…`, and refuses every table, where it demanded that one was taken. |
 | `test_one_flare_sites_training_loss_is_not_pooled…`, and `test_a_metric_that_some_sites_take_from_training…` | Deleted with the mark that they tested. `test_nor_does_it_before_the_first_validation` and `test_a_metric_of_training_does_not_stand_in…` now demand that no site sends such a figure under that name. |
-| `test_other_clients.py` | Training's metrics have the prefix `train_`, the site has its kit's name, and an app that forgets its state declares that. |
+| `test_other_clients.py` | Training's metrics have the prefix `train_`, the site has its kit's name, an app that forgets its state declares that, and `two_rounds` gives its model as two versions, since a repeat would not reach a script that is launched once. |
 | `test_confinement.py`, `test_hospital.py` | The default policy is no file, where it was an empty one. |
 | `test_the_values_that_a_masked_array_hides…` | Its list has one masked array, since two make a table. |
 | `test_scaffold_upgrade.py` | Only the site's own note must be negative, since no old package runs beside it. |

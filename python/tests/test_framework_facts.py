@@ -168,9 +168,23 @@ def test_a_script_that_is_launched_once_goes_on_with_its_schedule_after_a_restar
     promise(notes() == [4, 2, 1], f"the rates were {notes()}")
 
 
-def test_a_task_that_scores_an_earlier_version_does_not_move_a_schedule(frameworks_python, model):
+def test_a_round_that_keeps_failing_or_has_other_settings_is_trained_again(frameworks_python, model):
     with site(loop("rate = 8", "rate /= 2; note(rate)"), frameworks_python, "--launch-once") as agent:
+        play(agent, model, versions=[0] * 5)
+        agent.give(model, {"epochs": 2}, version=0, rounds=3)
+        agent.update()
+    assert notes() == [4, 2, 1]
+
+
+def test_neither_a_repeated_round_nor_a_task_that_only_scores_moves_a_schedule(frameworks_python, model):
+    with site(
+        loop("rate = 8", "rate /= 2; note(rate); model.params['b'] += rate"),
+        frameworks_python,
+        "--launch-once",
+    ) as agent:
         play(agent, model, versions=(0, 1))
+        agent.give(model, version=1, rounds=3)
+        assert agent.update()[0] == 2
         agent.give(model, version=0, scoring=True)
         assert not agent.update().any()
         play(agent, model, versions=[2])

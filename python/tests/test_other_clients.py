@@ -53,8 +53,8 @@ def two_rounds(python: str, command: list[str], model: Path) -> list[tuple[dict,
     """Site 1's evaluations and updates, when it is given the same model twice."""
     with Agent([python, *(word.replace("{site}", "1") for word in command)]) as agent:
         rounds = []
-        for _ in range(2):
-            agent.give(model, SETTINGS)
+        for version in range(2):
+            agent.give(model, SETTINGS, version=version)
             rounds.append((agent.receive(), agent.update()))
         agent.finish()
     return rounds
