@@ -834,13 +834,13 @@ components:
         encoding: {$ref: "#/components/schemas/EncodingStatus"}
         target_reached_by: {$ref: "#/components/schemas/MaybeCount"}
         best:
-          description: The best version so far, if the charter has a rule for that. `site` is set if the figure is one site's own.
+          description: The best version so far, if the charter has a rule for that. `site` is set if one site alone votes, and `value` is null if the figure is hidden.
           type: [object, "null"]
           properties:
             version: {$ref: "#/components/schemas/Count"}
             metric: {type: string}
             site: {type: [string, "null"]}
-            value: {type: number}
+            value: {type: [number, "null"]}
         patience_ran_out: {type: boolean}
         keep_rule_suspended: {type: boolean}
         backup:

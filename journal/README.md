@@ -131,6 +131,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Attacking the migration and the forced starts](attacking-the-migration.md)
 - [One format in the running code](one-format.md)
 - [The dashboard, and what monitoring is made from](dashboard.md)
+- [The sites vote on the best version](votes-for-the-best.md)
 
 ## Speed
 
@@ -603,6 +604,10 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A running variance that the study does not name is blurred](bug-blurred-variance.md)
 - [A model in half precision lost most of its training](bug-half-formats-lose-training.md)
 - [A server optimizer spoiled buffers, and infinite constants had no way through](bug-optimizer-spoils-buffers.md)
+- [A site's absence can choose the best version](bug-best-of-other-sites.md)
+- [A version whose mistakes are all at one or two sites cannot be the best](bug-best-is-hidden.md)
+- [One site's false figure can pick the best version, and end the training](bug-false-figure-picks-the-best.md)
+- [A target takes no notice of a scoring round or of going back, and settings lose their order](bug-small-faults-of-the-clients.md)
 
 ## Bugs that are open
 
@@ -641,14 +646,11 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A site that is restored from a copy forgets what it has sent and spent](bug-restored-site-forgets.md)
 - [A site that is revoked after the opening is still counted](bug-revoked-after-the-opening.md)
 - [A site that was cut short, or had lost its local tensors, showed in a repeated step](bug-one-site-trains-otherwise.md)
-- [A site's absence can choose the best version](bug-best-of-other-sites.md)
 - [A small study waits for the root where going on would expose a site](bug-retry-waits-for-root.md)
 - [A spoiler can go unnamed, or return](bug-spoiler-unnamed.md)
 - [A study stalls on a needed site whose few values cannot be blurred](bug-few-values-stall.md)
 - [A sum that is only just balanced is still nearly its heaviest site's update](bug-heavy-site-shows.md)
-- [A target takes no notice of a scoring round or of going back, and settings lose their order](bug-small-faults-of-the-clients.md)
 - [A version can be the update of one site whose step dwarfs all the others](bug-large-update-shows.md)
-- [A version whose mistakes are all at one or two sites cannot be the best](bug-best-is-hidden.md)
 - [A withdrawal can tell a lying coordinator whether a patient is at a named site](bug-telling-withdrawal.md)
 - [After `--trust-disk`, a silent replica that comes back can vouch for an old disk](bug-forced-start-leaves-a-proof.md)
 - [Among more than twelve very unequal sites, the search can miss a safe retry](bug-retry-search-misses.md)
@@ -667,7 +669,6 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [Many tensors take agents and nodes past their bounds on memory](bug-many-tensors.md)
 - [Old copies of a whole former cluster can run again](bug-copies-of-removed-nodes.md)
 - [One hostile site can have rounds repeated, or make uploads far longer](bug-repeats-on-purpose.md)
-- [One site's false figure can pick the best version, and end the training](bug-false-figure-picks-the-best.md)
 - [Poison of an ordinary size is counted](bug-ordinary-poison.md)
 - [Rare stalls of a majority that runs](bug-rare-stalls-of-replicas.md)
 - [Small counts can still follow from figures that are shown](bug-other-counts-show.md)

@@ -1,6 +1,6 @@
 # A version whose mistakes are all at one or two sites cannot be the best
 
-**This bug is open** for such a version, and cannot be fixed without showing a site's own figure. It is fixed for a count below the least cell.
+**It is fixed** in release 0.6.0, in which [the sites vote](votes-for-the-best.md). The rest of this page describes the earlier releases, and its argument holds only for rules that go by pooled figures. The bound for a small count is gone. `test_a_version_whose_mistakes_are_all_at_two_sites_is_the_best` shows it.
 
 **How it showed.** An independent test of the clients (Z5) chose the best version by its accuracy. From version 2 on, the model made 3 mistakes in 900 records, so its accuracy was hidden. The study ran all its rounds, and named version 1, with 0.8, as the best.
 

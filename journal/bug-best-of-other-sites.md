@@ -1,6 +1,6 @@
 # A site's absence can choose the best version
 
-**This bug is open** if a study's sites differ in nearly every round, and if a model's figure jumps in or just before the round in which its sites change. No rule can be right in all such cases.
+**It is fixed** in release 0.6.0, in which [the sites vote](votes-for-the-best.md). The rest of this page describes the earlier releases, and its argument holds only for rules that go by pooled figures. `test_a_round_that_lacks_the_hardest_sites_does_not_choose_the_best_version` shows it.
 
 **Who found it.** The manual said that the sites of two figures can differ, and the list of known bugs has it as K20.
 
@@ -40,7 +40,7 @@ The table has the mean by which the chosen version's loss over all sites exceeds
 
 ## The fix
 
-[The rule](../crates/core/protocol/src/charter/panel.rs) now keeps only the list of figures and of ways back, and works out each score from the figures of the version's ancestors. It measures progress between figures of the same sites, and a set's first figure is only its baseline. [The manual](../docs/choosing-a-model.md#keep-the-best-version) has the details.
+The rule, in `panel.rs`, then keeps only the list of figures and of ways back, and works out each score from the figures of the version's ancestors. It measures progress between figures of the same sites, and a set's first figure is only its baseline. [The manual](../docs/choosing-a-model.md#keep-the-best-version) has the details.
 A loss that rises as sites leave is no longer always believed. It is put down to those sites if the remaining ones' losses add up to no more than all sites' did before, which is the most that a leaving can explain. The same limit holds for a loss that falls as sites join.
 
 An independent test of this form found that it took a lasting setback for a spike (QK1), threw away a gain that a joining site could not explain (QK2), and applied a mean's limit to an AUROC and a percentage (QK3).
@@ -56,7 +56,7 @@ Single dips still added up to the end of the patience (QM4), so such a figure no
 The best version stays the wrong one until the figure passes the old one, which `a_small_unit_that_leaves_with_most_of_the_cases_does_not_hold_the_best_version_back` shows as an expected failure. Putting every fall of an area down to the leaver would let a spoiled model win, and was not built. The table below was measured before these changes.
 Any link is a guess, so its harm is limited too. The version that 0.4.0 would have chosen is never deleted, and a figure that beats all earlier ones uses up no patience.
 
-[`bench/best_version.py`](../bench/best_version.py) draws 400 studies of 40 rounds with a patience of 5 for each row. The numbers mean the same as above.
+Release 0.5.0's `bench/best_version.py` draws 400 studies of 40 rounds with a patience of 5 for each row. The numbers mean the same as above.
 
 | The sites | Release 0.4.0 | The first rule | Baselines that believe every rise | Baselines (chosen) | A regression |
 |---|---|---|---|---|---|

@@ -1,6 +1,6 @@
 # One site's false figure can pick the best version, and end the training
 
-**This bug is open** (K13). It needs one trainer that reports a false number.
+**It is fixed** in release 0.6.0, in which [the sites vote](votes-for-the-best.md). The rest of this page describes the earlier releases, and its argument holds only for rules that go by pooled figures. A false figure is still shown, and can still pause a study at its target.
 
 **How it shows.** One site reports a very low loss for version 0. No later version beats that, so version 0 is the best, and the patience runs out. An amendment lets the study go on, but the best version stays. A named sum or a shown site's figure can be falsified in the same way.
 
@@ -21,4 +21,4 @@ We tried two such figures in [`bench/failed_cures.py`](../bench/failed_cures.py)
 
 Each makes many honest studies choose wrongly, so the mean stays.
 
-**The test** is the last in [`test_open_steps.py`](../python/tests/test_open_steps.py).
+**The test** is the first in [`test_votes.py`](../python/tests/test_votes.py).

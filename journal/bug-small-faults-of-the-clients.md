@@ -1,6 +1,6 @@
 # A target takes no notice of a scoring round or of going back, and settings lose their order
 
-**These three faults are open,** and four others that were found with them are fixed.
+**The two faults of the target are fixed** in release 0.6.0, and four others were earlier. The order of the settings is no bug.
 
 **Who found them.** An independent test of the clients (ZC11). None of the fixes costs anything.
 
@@ -11,5 +11,6 @@
 | A tensor `wardround.sumsx` was taken for a named sum, and dropped | Signing refuses the name | `test_a_tensor_with_a_name_like_those_of_the_sums_is_not_dropped` |
 | Without an agent, a series' model was not found | It takes the first run's | `test_a_series_trains_alone_on_its_first_run` |
 
-We left three more as they are. The keys of `[settings]` arrive sorted, which the manual now says, since a TOML table has no order. A version that reached the target is still named after the study has gone back over it, which is true. A scoring round is not compared with the target, since the study ends with it anyway.
-A cure for either of the last two changes the rules of the ledger, and we have not tried one. Each of the three has an expected failure in [`test_open_clients.py`](../python/tests/test_open_clients.py).
+The keys of `[settings]` arrive sorted, which the manual says, since a TOML table has no order.
+
+A scoring round is now compared with the target too, unless an earlier version has already reached it. Going back over the version that reached the target makes the study forget that, so it no longer waits there. The tests are the last two in [`test_choosing.py`](../python/tests/test_choosing.py).

@@ -1763,3 +1763,15 @@ These have had no second reader yet.
 | `test_a_list_a_module_and_a_nested_checkpoint…` | A module is now taken, which `test_buffers.py` tests. |
 | Tests with an optimizer and several tensors | Their studies have the line `buffers`, and no check changed. |
 `test_a_forced_start_does_not_bring_back_a_rule_that_the_root_has_ended` keeps its case and has two more. The seeded operator of the ledger has two more acts, a new history and a backup's report, which shifts its draws.
+
+## Votes in place of the ranking of pooled figures
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| 29 tests of the ledger's `choosing.rs` on baselines, links and spikes, two of them expected failures | Deleted with `panel.rs` | The ledger no longer reads a figure to choose. `only_votes_choose_the_best_version_and_use_up_the_patience` shows that, and `test_votes.py` has absent sites on real nodes. |
+| `only_a_figure_from_every_site_counts_and_only_a_clear_gain_renews_the_patience` | Replaced | The tests of three voters and of `min_delta` have the new rules. |
+| `going_back_over_the_best_makes_the_best_of_the_kept_versions_the_best`, `going_back_in_two_steps_finds_the_same_best_version_as_in_one` | Merged into `after_going_back_to_a_time_whose_best_is_deleted_the_next_vote_names_one` | **This promises less.** Two versions that both lost are no longer ranked, so the study names no best until the next vote. |
+| The histories' `ranking.rs`, and `keeping.rs` | Their model follows votes | It keeps a whole line of winners for each version, where the ledger follows the ways back. It also checks each vote's rival. |
+| Three tests of the bound for a small count in the model's `disclosure`, and two in `test_choosing.py` | The three are deleted, and the two expect a hidden figure | Such a count is now hidden like any other. The two demand the same best version as before. |
+| `patience_runs_out_neither_early_nor_late` | It logs votes in place of losses | The cases are the same, with one more for a second vote. |
+| The expected failure on the order of `[settings]` | Deleted | A TOML table has no order, and the manual says that the keys arrive sorted. |

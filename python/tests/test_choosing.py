@@ -14,6 +14,7 @@ import wardround
 from alliance import SITES, command
 from cluster import TIMEOUT_S, wait_for
 from inline import as_command
+from scripted import SMALL_STEPS
 from wardround import export
 from wardround._simulate import write_study
 
@@ -207,8 +208,8 @@ def test_a_version_with_too_few_mistakes_to_show_is_the_best_and_the_patience_ru
     scripted.operate("study resume")
     wait_for(lambda: scripted.status()["finished"], "the study to end")
     status = scripted.status()
-    assert (status["best"]["version"], status["best"]["value"], status["version"]) == (2, 1 - 4.5 / 900, 5)
-    assert "to hide a small count" in scripted.attempt("status --kit operator").stdout
+    assert (status["best"]["version"], status["best"]["value"], status["version"]) == (2, None, 5)
+    assert "version 2, by its hidden accuracy" in scripted.attempt("status --kit operator").stdout
     scripted.write("audit.jsonl", scripted.attempt("audit export --kit operator", check=True).stdout)
     scripted.run("audit verify audit.jsonl --kit operator")
 
@@ -223,4 +224,31 @@ def test_a_loss_that_counts_too_few_mistakes_to_show_is_ranked_too(scripted):
     scripted.operate("study resume")
     wait_for(lambda: scripted.status()["finished"], "the study to end")
     best = scripted.status()["best"]
-    assert (best["version"], best["value"]) == (2, 4.5 / 900)
+    assert (best["version"], best["value"]) == (2, None)
+
+
+# Only version 1 has a loss below the target.
+DIP = f"{SMALL_STEPS}\ntask.evaluate(loss=0.1123 if task.version == 1 else 0.9123, records=1000)"
+
+
+def test_a_last_version_that_reaches_the_target_in_its_scoring_round_is_named(scripted):
+    scripted.open(DIP)
+    assert scripted.sign(rounds=1, target={"loss": 0.5}, best={"metric": "loss"})
+    scripted.launch()
+    scripted.operate("study resume")
+    wait_for(lambda: scripted.status()["finished"], "the study to end")
+    status = scripted.status()
+    assert (status["best"]["version"], status["target_reached_by"]) == (1, 1)
+    scripted.write("audit.jsonl", scripted.attempt("audit export --kit operator", check=True).stdout)
+    scripted.run("audit verify audit.jsonl --kit operator")
+
+
+def test_a_version_that_the_study_went_back_over_is_not_named_for_its_target(scripted):
+    scripted.open(DIP)
+    scripted.play(2, target={"loss": 0.5}, clip_norm="none")
+    assert scripted.status()["target_reached_by"] == 1
+    scripted.run(
+        "study sign-restore charter.json --root root --out back.json --from-version 0 --at-version 2"
+    )
+    scripted.operate("study restore back.json")
+    assert scripted.status()["target_reached_by"] is None

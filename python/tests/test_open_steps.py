@@ -2,7 +2,6 @@
 
 import numpy as np
 
-from cluster import wait_for
 from known_issue import known_issue, promise
 from scripted import SMALL_STEPS
 
@@ -22,15 +21,3 @@ def test_one_sites_false_loss_is_not_pooled(scripted):
     scripted.play(1)
     loss = scripted.status()["metrics"]["loss"]
     promise(loss > 0.4, f"the true loss is 0.7, and {loss} is shown")
-
-
-@known_issue("false-figure-picks-the-best")
-def test_one_sites_false_loss_neither_picks_the_best_version_nor_ends_the_training(scripted):
-    lie = "task.evaluate(loss=-100.0 if site == task.version == 0 else 1 / (2 + task.version), records=100)"
-    scripted.open(f"{SMALL_STEPS}\n{lie}")
-    assert scripted.sign(rounds=6, best={"metric": "loss", "patience": 2})
-    scripted.launch()
-    scripted.operate("study resume")
-    wait_for(lambda: scripted.status()["finished"], "the study to end")
-    status = scripted.status()
-    promise(status["best"]["version"] == 6, f"it ended at {status['version']}, with {status['best']}")

@@ -65,6 +65,9 @@ def correction(
             "and give it and scaffold.correction the whole site's samples and gradient in every rank"
         )
     slope = to_floats(gradient, missing=math.nan).ravel()
+    if task.scoring:
+        # Its version may be an older one, whose controls must not replace those that the site keeps.
+        return np.zeros_like(slope)
     [length], limit = task.sums["control"]["shape"], task.sums["control"]["limit"]
     notes = len(slope) + 1
     if not 0 <= site < length - notes:

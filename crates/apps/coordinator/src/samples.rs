@@ -199,6 +199,7 @@ fn documents() -> Samples {
         AggregatorBarred { round, node, false_sum },
         TargetReached { version },
         Scored { round, version, sites, metrics },
+        Voted { version, against, result },
         PatienceRanOut { version },
         StudyFinished { version },
         Archived { from, before, location, by },

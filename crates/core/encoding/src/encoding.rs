@@ -49,7 +49,7 @@ impl Encoding {
         };
         let bound = clip.unwrap_or(f64::INFINITY).min(classes.edge(outlier_class));
         let mut grids = Grids::new(terms, plan, cohort, bound);
-        let placement = Placement::new(&mut grids.arrays)?;
+        let placement = Placement::new(&mut grids.arrays, terms.ballot)?;
         let (terms, plan) = (terms.clone(), plan.clone());
         Ok(Self { terms, plan, cohort, classes, outlier_class, clip, bound, grids, placement })
     }
@@ -57,6 +57,11 @@ impl Encoding {
     /// The rows of every upload, of which the size report is the last. The move marks are not among them.
     pub fn layout(&self) -> &Layout {
         &self.placement.layout
+    }
+
+    /// The row that is left for the ballot, if the terms have one. It lies just before the size report, and is in no strip.
+    pub fn ballot_row(&self) -> Option<usize> {
+        self.terms.ballot.map(|_| self.layout().value_rows().end - 1)
     }
 
     /// The L2 norm to which the charter has every update clipped in this round, if it asks for that.
@@ -90,9 +95,10 @@ impl Encoding {
             }
             Part::Digits { count } => u128::from(count) << (2 * DIGIT_BITS),
         };
+        let ballot = self.terms.ballot.map(|ballot| ballot.limit);
         let limits = Limits::Reported {
             classes: (0..=TOP_CLASS).map(of_class).collect(),
-            further: self.placement.further_parts.iter().map(of_part).collect(),
+            further: self.placement.further_parts.iter().map(of_part).chain(ballot).collect(),
         };
         Statement::new(self.layout(), limits).expect("the units keep every norm within what a proof takes")
     }

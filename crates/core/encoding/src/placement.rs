@@ -1,11 +1,12 @@
 //! Where each array's integers lie in an upload.
 //!
-//! The parts, each with its own bound, are the floating-point tensors, the integer tensors, each named sum, and all further
-//! digits. Only the first is there when it is empty. Tensors with one weight and width share rows.
+//! The parts, each with its own bound, are the floating-point tensors, the integer tensors, each named sum, all further
+//! digits, and the ballot. Only the first is there when it is empty. Tensors with one weight and width share rows.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use wardround_plan::BallotPart;
 use wardround_plan::classes::TOP_CLASS;
 use wardround_proofs::{Layout, LayoutError, Row, Rows, Run, Stopped};
 use wardround_words::{Width, Words};
@@ -35,7 +36,7 @@ pub(crate) const MOST_SUMS: usize = Layout::MAX_PARTS - 3;
 #[derive(Clone, Debug)]
 pub(crate) struct Placement {
     pub layout: Layout,
-    /// The parts after the first.
+    /// The parts after the first, without the ballot.
     pub further_parts: Vec<Part>,
     /// For each array, the index in the upload of its first further digit. Those of one value lie side by side.
     pub first_digits: Vec<u64>,
@@ -60,7 +61,7 @@ pub(crate) struct Piece {
 }
 
 impl Placement {
-    pub fn new(grids: &mut [Grid]) -> Result<Self, LayoutError> {
+    pub fn new(grids: &mut [Grid], ballot: Option<BallotPart>) -> Result<Self, LayoutError> {
         limit_depths(grids);
         let mut builder = Builder { grids, pieces: Vec::new(), integers: 0 };
         let arrays = |is_wanted: fn(&Grid) -> bool| {
@@ -97,6 +98,9 @@ impl Placement {
                 weight: 1,
             }]);
             further_parts.push(Part::Digits { count });
+        }
+        if let Some(BallotPart { values, value_bits, .. }) = ballot {
+            parts.push(vec![Run { values, word_bits: Layout::REPORT_BITS, value_bits, weight: 1 }]);
         }
         let layout = Layout::new(&parts, usize::from(TOP_CLASS) + 1)?;
         Ok(Self { layout, further_parts, first_digits, pieces: builder.pieces })

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use wardround_privacy::Privacy;
 
-use crate::{Base, Evaluation, MetricTerms, SumTerms, Update};
+use crate::{Ballot, Base, Evaluation, MetricTerms, SumTerms, Update};
 
 /// One round's work.
 pub struct Task {
@@ -60,6 +60,8 @@ pub struct Trained {
     pub update: Update,
     /// How the task's model, before training, did on this site's records.
     pub evaluation: Option<Evaluation>,
+    /// The site's vote on the task's model. The agent fills it in.
+    pub ballot: Ballot,
     /// The new bytes of the task's local tensors, in layout order. Without them, their part of `update` has to do.
     pub local: Option<Vec<u8>>,
     /// The values of each named sum, in the order of their names. The agent appends its copies.

@@ -16,7 +16,7 @@ pub use forecast::{Backoff, Forecast, Misfits, Plan, RepeatCause, Reported, Span
 pub use size::{LIFT, PieceSize, Size, power_of_two};
 pub use tensors::Tensors;
 pub use terms::{
-    ClipNorm, DEFAULT_PRECISION, Extent, Format, LIMIT_TOLERANCE, NamedSum, NoiseScale, OptimizerKind,
-    PRECISIONS, SMALL_MODEL, Terms,
+    BallotPart, ClipNorm, DEFAULT_PRECISION, Extent, Format, LIMIT_TOLERANCE, NamedSum, NoiseScale,
+    OptimizerKind, PRECISIONS, SMALL_MODEL, Terms,
 };
 pub use weights::{LOPSIDED_RATIO, MAX_SITES, Weights, is_lopsided};

@@ -35,6 +35,18 @@ pub struct Terms {
     pub small_model: usize,
     /// A sum may be opened even if one site outweighs the rest. Three sites must still have moved.
     pub allows_dominant_site: bool,
+    /// Set if sites vote on the best version.
+    pub ballot: Option<BallotPart>,
+}
+
+/// The last part of an upload, which holds the site's vote. The encoding only leaves room for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BallotPart {
+    pub values: u64,
+    /// No value's magnitude is above `2^(value_bits - 1)`.
+    pub value_bits: u8,
+    /// The most that their squares may add up to.
+    pub limit: u128,
 }
 
 /// An array that is summed as it is, with no weights, clipping or noise.
@@ -119,6 +131,7 @@ impl Terms {
             exact_tensors: Vec::new(),
             small_model: SMALL_MODEL,
             allows_dominant_site: false,
+            ballot: None,
         }
     }
 }

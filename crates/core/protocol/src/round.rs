@@ -49,6 +49,8 @@ pub struct Invitation {
     pub local_from: Vec<Origin>,
     /// Sites send only their evaluation of `base`, and no version is saved. The charter must allow that.
     pub is_scoring: bool,
+    /// The best version so far, with which each site compares `base` for its vote.
+    pub best: Option<Version>,
 }
 
 impl Invitation {

@@ -74,7 +74,7 @@ pub struct Status {
     /// The version whose figures met the study's target. The study pauses there.
     #[serde(default)]
     pub target_reached_by: Option<u64>,
-    /// The best version so far, if the charter says how to tell and some version has that figure.
+    /// The best version so far, if the charter says how to tell and the sites have voted on some version.
     pub best: Option<Best>,
     /// Whether the study has stopped training because that figure no longer improved.
     #[serde(default)]

@@ -1,18 +1,19 @@
 //! Where everything lies in the body of a round's uploads.
 //!
-//! A body is the *words* and then the [trailer](crate::Trailer). The words are the rows of the proofs' layout, of which the
-//! size report is the last, and then two rows that nothing commits to: the move marks and the metrics. Each row is packed
+//! A body is the *words* and then the [trailer](crate::Trailer). The words are the rows of the proofs' layout, which ends
+//! with any ballot and the size report, and then two rows that nothing commits to: the move marks and the metrics. Each row is packed
 //! in its own width and begins a new byte. With differential privacy, a row has the words of both [sides](Side), one after
 //! the other.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use wardround_encoding::estimate::{first_plan, settled_plan, step_bytes};
 use wardround_encoding::{Encoding, EncodingError, MARK_WIDTH, NoisedEncoding, width_of};
-use wardround_identity::Digest;
+use wardround_identity::{Digest, Name};
 use wardround_model::noised_encoding;
 use wardround_plan::{Plan, Terms, Weights};
-use wardround_proofs::{Layout, Rotation, Row, Rows, Side, Statement};
+use wardround_proofs::{Layout, Limits, Rotation, Row, Rows, Side, Statement};
 use wardround_secagg::{Masker, RingIndex};
 use wardround_words::{Width, Words, add_packed};
 use zeroize::Zeroize;
@@ -29,6 +30,8 @@ pub struct UploadFormat {
     encoder: Encoder,
     /// The side of a noised round that is opened.
     side: Option<Side>,
+    /// It says who may vote, and is kept only if sites do.
+    charter: Option<Arc<Charter>>,
     parameters: usize,
     marks: usize,
     metrics: usize,
@@ -129,7 +132,15 @@ impl UploadFormat {
             _ => return Err(FormatError::Rotation),
         };
         let parameters = terms.tensors.iter().map(|tensor| tensor.len).sum();
-        let mut format = UploadFormat { encoder, side: None, parameters, marks, metrics, offsets: vec![0] };
+        let mut format = UploadFormat {
+            encoder,
+            side: None,
+            charter: charter.best.as_ref().map(|_| charter.clone().into()),
+            parameters,
+            marks,
+            metrics,
+            offsets: vec![0],
+        };
         for row in 0..=format.metrics_row() {
             let (width, len) = format.shape(row);
             format.offsets.push(format.offsets[row] + width.bytes(len) as u64);
@@ -178,6 +189,28 @@ impl UploadFormat {
             Encoder::Planned(encoding) => encoding.statement(weight),
             Encoder::Noised(encoding, _) => encoding.statement().clone(),
         }
+    }
+
+    /// What this very site must prove. It differs from [`Self::statement`] if the site may not vote: its ballot must be zeros.
+    pub fn statement_of(&self, site: &Name, weight: u32) -> Statement {
+        let statement = self.statement(weight);
+        if self.ballot_row().is_none() || self.charter.as_ref().is_some_and(|it| it.may_vote(site)) {
+            return statement;
+        }
+        let mut limits = statement.limits().clone();
+        if let Limits::Reported { further, .. } = &mut limits {
+            *further.last_mut().expect("the ballot is the last part") = 0;
+        }
+        Statement::new(self.layout(), limits).expect("only a limit was lowered")
+    }
+
+    pub fn ballot_row(&self) -> Option<usize> {
+        self.planned()?.ballot_row()
+    }
+
+    /// The rows that are in no strip of the mean: any ballot, the size report, the marks and the metrics.
+    pub fn last_rows(&self) -> Range<usize> {
+        self.ballot_row().unwrap_or(self.layout().value_rows().end)..self.rows().end
     }
 
     /// The indices of all rows, with the marks and the metrics.
@@ -236,9 +269,14 @@ impl UploadFormat {
         self.word_bytes() + self.trailer_bytes(weight)
     }
 
+    /// The length of this very site's whole body.
+    pub fn body_bytes_of(&self, site: &Name, weight: u32) -> u64 {
+        self.word_bytes() + trailer_bytes(&self.statement_of(site, weight)) as u64
+    }
+
     /// What the site at `ring_index`, which signed `dealing`, must prove of this upload.
     pub fn obligation(&self, upload: &Upload, ring_index: RingIndex, dealing: &Dealing) -> Obligation {
-        let statement = self.statement(dealing.weight);
+        let statement = self.statement_of(&upload.site, dealing.weight);
         Obligation { upload: upload.clone(), ring_index, pledge: dealing.noise, statement }
     }
 

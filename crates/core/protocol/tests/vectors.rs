@@ -93,6 +93,7 @@ fn vectors() -> BTreeMap<&'static str, String> {
         local_from: Vec::new(),
         returns: Vec::new(),
         is_scoring: false,
+        best: None,
     };
     let context = Context {
         study,

@@ -34,8 +34,10 @@ pub(super) fn check(round: u64, invitation: Invitation, root: &PublicKey) -> Res
         .map_err(Misbehaviour::SettingsAgainstCharter)?;
     let base = invitation.base;
     require(base.step() > 0 || base.hash == charter.first_model, Misbehaviour::WrongFirstModel)?;
-    let (bytes, signed) = (base.bytes, charter.model_bytes);
-    require(bytes == signed, Misbehaviour::WrongModelSize { bytes, signed })?;
+    for version in [base].into_iter().chain(invitation.best) {
+        let (bytes, signed) = (version.bytes, charter.model_bytes);
+        require(bytes == signed, Misbehaviour::WrongModelSize { bytes, signed })?;
+    }
     Ok(Invited { study: charter.digest(), invitation })
 }
 

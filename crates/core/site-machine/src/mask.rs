@@ -71,8 +71,18 @@ pub(super) struct Witness {
 }
 
 pub(super) enum Work {
-    Planned { update: PlannedUpdate, reporter: Reporter, slot: MetricSlot, mark_key: Zeroizing<[u8; 32]> },
-    Unrounded { update: Update, noise: CommittedNoise<Noise>, key: Zeroizing<[u8; 32]> },
+    Planned {
+        update: PlannedUpdate,
+        reporter: Reporter,
+        slot: MetricSlot,
+        ballot: [i64; 2],
+        mark_key: Zeroizing<[u8; 32]>,
+    },
+    Unrounded {
+        update: Update,
+        noise: CommittedNoise<Noise>,
+        key: Zeroizing<[u8; 32]>,
+    },
     Rounded(Noised<Noise, Rounded>),
 }
 
@@ -81,10 +91,11 @@ pub(super) enum Integers {
     Noised(Box<Noised<Noise, Rounded>>),
 }
 
-/// An update that has been encoded under a plan, with the two rows that nothing commits to.
+/// An update that has been encoded under a plan, with its ballot and the two rows that nothing commits to.
 pub(super) struct Planned {
     update: PlannedUpdate,
     measured: Arc<Measured>,
+    ballot: [i64; 2],
     marks: Words,
     metrics: Words,
 }
@@ -152,7 +163,7 @@ impl MaskJob {
 impl Work {
     fn encode(self, format: &UploadFormat) -> Result<(Integers, Clipped), MaskError> {
         match self {
-            Self::Planned { mut update, reporter, slot, mark_key } => {
+            Self::Planned { mut update, reporter, slot, ballot, mark_key } => {
                 let metrics = metric_row(&slot.fill(&reporter.words(update.trained.evaluation.as_ref())));
                 let (encoding, contribution) = update.under(format);
                 let upload = encoding.encode(contribution);
@@ -171,7 +182,7 @@ impl Work {
                         encoding.round_in_place(own, tensor, values, &update.base);
                     }
                 }
-                Ok((Integers::Planned(Planned { update, measured, marks, metrics }.into()), clipped))
+                Ok((Integers::Planned(Planned { update, measured, ballot, marks, metrics }.into()), clipped))
             }
             Self::Rounded(noised) => {
                 Ok((Integers::Noised(noised.into()), Clipped { factor: 1.0, is_outlier: false }))
@@ -189,7 +200,7 @@ impl Source for Witness {
     fn mask(&self, rows: Range<usize>, bytes: &mut [u8]) -> io::Result<()> {
         match &self.integers {
             Integers::Planned(it) => {
-                self.body.mask(&it.upload(&self.body.format), [&it.marks, &it.metrics], rows, bytes);
+                self.body.mask(&it.rows(&self.body.format), [&it.marks, &it.metrics], rows, bytes);
                 return it.update.base.check_reads();
             }
             Integers::Noised(noised) => self.body.mask_noised(noised, rows, bytes),
@@ -202,12 +213,24 @@ impl Witness {
     /// One row's true integers. It stops if the update has noise, or if its model cannot be read.
     pub fn read_planned(&self, row: &Row, values: &mut [i64]) -> Result<(), Stopped> {
         let Integers::Planned(planned) = &self.integers else { return Err(Stopped) };
-        planned.upload(&self.body.format).read(row, values)?;
+        planned.rows(&self.body.format).read(row, values)?;
         planned.update.base.check_reads().map_err(|_| Stopped)
     }
 }
 
 impl Planned {
+    /// All the integers that are committed to.
+    fn rows<'a>(&'a self, format: &'a UploadFormat) -> impl Rows + 'a {
+        let upload = self.upload(format);
+        move |row: &Row, values: &mut [i64]| {
+            if Some(row.index) != format.ballot_row() {
+                return upload.read(row, values);
+            }
+            values.copy_from_slice(&self.ballot);
+            Ok(())
+        }
+    }
+
     pub fn upload<'a>(&'a self, format: &'a UploadFormat) -> Upload<'a> {
         let (encoding, contribution) = self.update.under(format);
         encoding.resume(contribution, self.measured.clone())

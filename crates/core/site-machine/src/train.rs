@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use wardround_identity::Name;
 use wardround_model::{Base, Task};
 use wardround_protocol::{Invitation, layout_digest};
 
@@ -18,6 +19,7 @@ pub struct TrainJob {
     invitation: Invitation,
     /// The weight with which the site joined the round.
     weight: u32,
+    may_vote: bool,
 }
 
 impl TrainJob {
@@ -30,12 +32,19 @@ impl TrainJob {
         self.weight > 0
     }
 
+    /// The job of scoring the best version so far, if this site votes and that is not the version to train on.
+    pub fn scoring_the_best(&self) -> Option<Self> {
+        let base = self.invitation.best.filter(|&best| self.may_vote && best != self.invitation.base)?;
+        let invitation = Invitation { base, is_scoring: true, ..self.invitation.clone() };
+        Some(Self { invitation, ..*self })
+    }
+
     /// All that the trainer is told. `model` is the file with the invitation's hash, and `time_left` is what the
     /// site's own link leaves of the invitation's training time.
     ///
     /// The invitation names the model only by its hash, so this is where its layout is held to the charter.
     pub fn into_task(self, model: Base, time_left: Option<Duration>) -> Result<Task, Misbehaviour> {
-        let (Self { invitation, weight }, layout) = (self, model.layout());
+        let (Self { invitation, weight, .. }, layout) = (self, model.layout());
         require(layout_digest(layout) == invitation.charter.body.layout, Misbehaviour::WrongLayout)?;
         let model = model.only(|tensor| invitation.charter.body.tensors.is_averaged(tensor));
         let has_joined_with =
@@ -64,7 +73,7 @@ impl TrainJob {
         })
     }
 
-    pub(super) fn new(invited: &Invited, weight: u32) -> Self {
-        Self { invitation: invited.invitation().clone(), weight }
+    pub(super) fn new(invited: &Invited, site: &Name, weight: u32) -> Self {
+        Self { invitation: invited.invitation().clone(), weight, may_vote: invited.charter().may_vote(site) }
     }
 }

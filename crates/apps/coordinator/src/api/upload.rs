@@ -237,7 +237,10 @@ async fn terms_of(call: &Call, intake: &Intake, space: &Gauge, upload: &Upload) 
         ledger.open_round(upload.round_id()).and_then(|it| Some((it.weight_of(&upload.site)?, it.invited())));
     let (weight, sites) = facts.ok_or_else(|| Failure::unavailable("that round is over"))?;
     let replicas = ledger.cluster_config().replicas.len();
-    let size = Size { words: format.word_bytes() as usize, body: format.body_bytes(weight) as usize };
+    let size = Size {
+        words: format.word_bytes() as usize,
+        body: format.body_bytes_of(&upload.site, weight) as usize,
+    };
     let is_stored = stores_uploads(size.body, sites, replicas)
         && space.can_keep_whole(&ledger, upload.round_id(), size.body as u64);
     Ok((size, is_stored))

@@ -156,7 +156,7 @@ impl Unmasker {
         attempt: usize,
     ) -> Result<LastRows, Failure> {
         let format = sum.format.clone();
-        let rows = format.layout().value_rows().end..format.rows().end;
+        let rows = format.last_rows();
         let uncommitted = uncommitted_rows(&format);
         let (mut last, again, first_pass) = tokio::try_join!(
             sum.gather(rows, attempt),
@@ -210,6 +210,15 @@ fn judge(
             }
         }
     }
+    let ballots = format.ballot_row().map(|row| {
+        let (seeds, words) = (
+            shares.unmasking.opened(Pass::Updates)?.seeds(),
+            format.integers(last.rows.clone(), &last.words),
+        );
+        Ok::<_, Setback>(last.total.check(row..row + 1, words, &seeds, &mut rand::rng()))
+    });
+    let ballots = ballots.transpose()?.and_then(|checked| checked.map_err(|error| errors.push(error)).ok());
+    ranges.extend(ballots.as_ref().map(|checked| checked.range()));
     // The limit is on the whole sum, so that the verdict does not depend on the number of parts.
     errors.extend(
         repaired.into_iter().nth(Total::MOST_REPAIRED_ROWS).map(|row| SumError::MayHaveWrapped { row }),
@@ -227,7 +236,8 @@ fn judge(
     }
     let [marks, metrics] = [format.marks_row(), format.metrics_row()]
         .map(|row| format.words(row, &last.words[place_of(format, last.rows.start, row..row + 1)]));
-    let sum = Sum { checked, figures: &figures, marks: &marks, metrics: &metrics };
+    let vote = ballots.and_then(|checked| shares.unmasking.vote(format, &checked));
+    let sum = Sum { checked, figures: &figures, marks: &marks, metrics: &metrics, vote };
     let approved = base.with_weights(|weights| shares.unmasking.judge(format, &reviewed, sum, weights))??;
     let errors = shares.unmasking.settings.compact_steps.then_some(&approved.download_errors[..]);
     let recipe = base.step.recipe(&approved.rounding, errors);

@@ -34,6 +34,7 @@ fn settings(invitation: &Invitation) -> [(&'static str, String); 3] {
         local_from: _,
         returns: _,
         is_scoring: _,
+        best: _,
         extension_ms: _,
         quorum,
         expected_training_ms,

@@ -167,12 +167,7 @@ impl fmt::Display for Figures {
 /// A named metric and its figure, for people.
 pub fn describe(name: &str, figure: Option<&Figure>, provenance: Option<&Provenance>) -> String {
     match figure {
-        Some(figure) => {
-            let error = provenance.and_then(|it| it.errors.get(name));
-            let bound =
-                error.map(|&it| format!(" (off by up to {}, to hide a small count)", short_figure(it)));
-            format!("{name} {figure}{}{}", bound.unwrap_or_default(), missing_sites(name, provenance))
-        }
+        Some(figure) => format!("{name} {figure}{}", missing_sites(name, provenance)),
         None if is_hidden(name, provenance) => format!("{name} {HIDDEN}"),
         None => format!("{name} withheld (too few sites reported it, or only some took it from training)"),
     }

@@ -17,8 +17,8 @@ use crate::pretrained::Original;
 use crate::session::StudySession;
 use crate::shown_model::check_and_record;
 
-const NO_BEST: &str = "no version is the best. That takes a [best] table in the signed study file, and a round whose \
-    sites all report its figure; `wardround metrics` shows what they have reported";
+const NO_BEST: &str = "no version is the best. That takes a [best] table in the signed study file, and a round in \
+    which three sites report its figure; `wardround metrics` shows what they have reported";
 
 #[derive(clap::Subcommand)]
 pub enum Command {

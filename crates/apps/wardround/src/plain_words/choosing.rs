@@ -43,14 +43,16 @@ fn describe_shown_sites(charter: &Charter) -> Option<String> {
 }
 
 fn describe_best(BestRule { metric, site, mode, patience, min_delta }: &BestRule) -> String {
-    let (metric, end) = (metric.escape_debug(), if *mode == Mode::Min { "least" } else { "greatest" });
-    let figure = site.as_ref().map_or(format!("pooled `{metric}`"), |site| format!("`{metric}` at {site}"));
+    let (metric, end) = (metric.escape_debug(), if *mode == Mode::Min { "lower" } else { "higher" });
     let margin = if *min_delta > 0.0 { format!(" by more than {min_delta}") } else { String::new() };
-    let patience = patience.map(|count| {
-        format!(" Training ends once {count} version(s) in a row have not improved on it{margin}.")
-    });
+    let voters =
+        site.as_ref().map_or("Each hospital whose figures are pooled".into(), |site| format!("Only {site}"));
+    let patience =
+        patience.map(|count| format!(" Training ends once {count} version(s) in a row have lost."));
     format!(
-        "The best version is the one with the {end} {figure}.{} A hospital that lies could falsify that figure.",
+        "{voters} votes on whether a version's `{metric}` is {end}{margin} on its own records than that of the best \
+         version so far. The vote is masked, and the log shows only which version won. The node that unmasks sees the \
+         tally, which shows every vote if all agree. A trainer may be asked to score the best version again.{}",
         patience.unwrap_or_default()
     )
 }

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, Signed, Time};
-use wardround_model::Metrics;
+use wardround_model::{Metrics, Vote};
 use wardround_plan::{Forecast, RepeatCause};
 use wardround_proofs::{Layout, Limits, OpenedMasks};
 use wardround_protocol::{
@@ -233,7 +233,7 @@ pub enum Decision {
     /// Aborts because a row of the sum does not open its commitments, and opens an inquest on that row.
     Investigate(Inquiry),
     /// Ends a scoring round, with the figures of its sum.
-    Score(Option<Metrics>),
+    Score(Option<Metrics>, Option<Vote>),
     /// This aggregator has not shown that it added a bad row rightly, so it takes no more of the study's uploads.
     /// With `false_sum`, what it showed was wrong. The round goes on until the next decision.
     BarAggregator {
@@ -269,6 +269,8 @@ pub struct NewVersion {
     pub zeroed_variances: u64,
     pub upload: UploadSize,
     pub metrics: Option<Metrics>,
+    /// How the sites have voted on the version before it, if enough of them have.
+    pub vote: Option<Vote>,
     /// The report of the counted site that trained longest. See [`Round::slowest_trainer`](crate::Round::slowest_trainer).
     pub slowest: Option<SiteTimes>,
     pub storing_nodes: Vec<BootId>,

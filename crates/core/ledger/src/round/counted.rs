@@ -69,7 +69,11 @@ impl Counted {
         let mut total = Total::of_rows(format.layout(), *self.context.as_bytes(), rows.clone()).on(self.side);
         let restore = |(weight, upload): &&(u32, ProvenUpload)| {
             let bytes = commitments(upload.site())?;
-            upload.trailer().body.restore(&format.statement(*weight), bytes.as_ref(), rows.clone())
+            upload.trailer().body.restore(
+                &format.statement_of(upload.site(), *weight),
+                bytes.as_ref(),
+                rows.clone(),
+            )
         };
         for uploads in Vec::from_iter(self.uploads.values()).chunks(SITES_AT_ONCE) {
             let restored: Vec<_> = uploads

@@ -57,7 +57,7 @@ impl Studies {
     ) {
         let metrics = match decision {
             Decision::Save(new) => new.metrics.as_mut(),
-            Decision::Score(metrics) => metrics.as_mut(),
+            Decision::Score(metrics, _) => metrics.as_mut(),
             _ => None,
         };
         let Some((metrics, study)) = metrics.zip(self.get(digest)) else { return };

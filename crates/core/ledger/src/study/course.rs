@@ -111,6 +111,11 @@ impl Course {
         !self.is_finished && self.target_reached_by.take().is_some()
     }
 
+    /// The study has gone back. A version that it has given up no longer holds it at its target.
+    pub fn forget_target_unless(&mut self, still_counts: impl Fn(u64) -> bool) {
+        self.target_reached_by.take_if(|&mut version| !still_counts(version));
+    }
+
     /// Takes new settings for the next round. They also start a finished study again.
     pub fn amend(&mut self, settings: Settings, by: &Name, audit: &mut Audit) {
         audit.record(Event::Amended { settings: settings.clone(), by: by.clone() });
@@ -139,7 +144,7 @@ impl Course {
     /// study: it pauses it, and the operator decides.
     pub fn compare_with_target(&mut self, version: u64, metrics: &Metrics, audit: &mut Audit) {
         // An amendment that has waited for this round takes effect now, so its target is the one to meet.
-        if is_reached(&self.next_settings().target, metrics) {
+        if self.target_reached_by.is_none() && is_reached(&self.next_settings().target, metrics) {
             self.target_reached_by = Some(version);
             self.at_target.insert(version);
             audit.record(Event::TargetReached { version });

@@ -126,7 +126,7 @@ impl Study {
         }
         settings.check_amendment(self.settings(), &self.charter.body).map_err(Rejection::InvalidStudy)?;
         if self.is_finished() || (self.has_patience_run_out()) {
-            self.scores.renew_patience();
+            self.choice.renew_patience();
         }
         self.course.amend(settings, by, audit);
         if self.round().is_none() {
@@ -214,13 +214,10 @@ impl Study {
     fn go_on_from(&mut self, earlier: Version) {
         let index = self.versions.index_of(earlier.number).expect("the caller has looked the version up");
         self.calibration.go_back_to(self.opened_sums.note_restored(index));
-        self.scores.go_back_to(
-            earlier.number,
-            self.newest().number + 1,
-            |version| self.versions.is_deleted(version),
-            &self.charter.body,
-        );
+        self.scores.go_back();
+        self.choice.go_back(&self.versions);
         self.versions.go_back_to(earlier);
+        self.course.forget_target_unless(|version| self.versions.leads_to_newest(version));
         self.make_up_for_undone_versions();
         self.rounds.forget_attempts();
     }

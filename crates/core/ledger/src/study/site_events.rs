@@ -58,7 +58,7 @@ impl Study {
         KeptVersions {
             only: (kept.len() < self.versions.len()).then_some(kept),
             in_backups,
-            best: self.best().map(|best| best.version),
+            best: self.choice.rival(&self.versions).map(|best| best.version),
             last_counted: self.local_tensors.last_counted(
                 site,
                 self.name(),

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use wardround_identity::{Digest, Name};
-use wardround_model::Metrics;
+use wardround_model::{Metrics, Vote};
 use wardround_plan::RepeatCause;
 use wardround_protocol::{AbortReason, Event, Invitation, Refusal, SiteMessage, Stage, WithdrawalCause};
 
@@ -11,7 +11,7 @@ use super::Study;
 use crate::alliance::audit::Audit;
 use crate::alliance::shared::Shared;
 
-use crate::study::scores::Evaluation;
+use crate::study::choice::Winner;
 use crate::{Batch, BootId, Deadline, Decision, Finding, Inquiry, NewVersion, Outcome, Round, ShareCheck};
 
 impl Study {
@@ -157,7 +157,7 @@ impl Study {
             Decision::Close => round.close(),
             Decision::OpenSum { forecast, idle_sites } => self.open(forecast, idle_sites, shared),
             Decision::Save(new) => self.save(new, shared),
-            Decision::Score(metrics) => self.score(metrics, shared),
+            Decision::Score(metrics, vote) => self.score(metrics, vote, shared),
             Decision::Repeat { after, .. } | Decision::Investigate(Inquiry { after, .. })
                 if round.completed_pass() != Some(after) =>
             {
@@ -230,6 +230,7 @@ impl Study {
             returns: self.versions.returns().to_vec(),
             local_from: self.local_tensors.origins().to_vec(),
             is_scoring: self.is_scoring(),
+            best: self.choice.rival(&self.versions).and_then(|best| self.version(best.version)),
         }
     }
 
@@ -283,34 +284,44 @@ impl Study {
         }
         self.calibration.note_saved(&new);
         self.calibration.go_on_with(self.opened_sums.note_saved(new.forecast));
-        self.note_figures(Evaluation { version: parent.number, metrics: new.metrics, sites: &sites }, audit);
+        self.note_figures(parent.number, new.metrics, new.vote, audit);
+        if self.has_patience_run_out() {
+            audit.record(Event::PatienceRanOut { version: self.newest().number });
+        }
         self.versions.end_recall();
         self.versions.delete_old(&self.needs(), audit);
         self.between_rounds(audit);
         self.after_round(shared)
     }
 
-    /// Takes the figures of the round that has just saved the newest version. They describe its parent.
-    fn note_figures(&mut self, evaluation: Evaluation, audit: &mut Audit) {
-        if let Some(metrics) = &evaluation.metrics {
-            self.course.compare_with_target(evaluation.version, metrics, audit);
+    /// Takes what the round that has just ended found of the version that it started from.
+    fn note_figures(
+        &mut self,
+        version: u64,
+        metrics: Option<Metrics>,
+        vote: Option<Vote>,
+        audit: &mut Audit,
+    ) {
+        if let Some(metrics) = &metrics {
+            self.course.compare_with_target(version, metrics, audit);
         }
-        self.scores.note_training_round(evaluation, &self.charter.body);
-        if self.has_patience_run_out() {
-            audit.record(Event::PatienceRanOut { version: self.newest().number });
+        if let Some(rule) = &self.charter.body.best {
+            let figure = metrics.as_ref().and_then(|metrics| rule.shown_figure(metrics));
+            self.choice.note(Winner { version, figure }, vote, &self.versions, audit);
         }
+        self.scores.note(version, metrics);
     }
 
-    fn score(&mut self, metrics: Option<Metrics>, shared: &mut Shared) -> Outcome {
+    fn score(&mut self, metrics: Option<Metrics>, vote: Option<Vote>, shared: &mut Shared) -> Outcome {
         let sites = self.round().and_then(Round::unmaskable_sites);
         let Some(sites) = sites.filter(|_| self.is_scoring()) else { return Outcome::NoOp };
         self.rounds.end_in_success(&sites, shared);
         self.local_tensors.note_found(&sites);
         let (round, version) = (self.rounds.last(), self.newest().number);
         shared.audit.record(Event::Scored { round, version, sites: sites.clone(), metrics: metrics.clone() });
-        let evaluation = Evaluation { version, metrics, sites: &sites };
         self.opened_sums.note_scored();
-        self.scores.note_scoring_round(evaluation, &self.charter.body);
+        self.note_figures(version, metrics, vote, shared.audit);
+        self.scores.note_scored(version);
         self.between_rounds(shared.audit);
         self.after_round(shared)
     }

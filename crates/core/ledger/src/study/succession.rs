@@ -23,6 +23,7 @@ impl Study {
             calibration: Calibration::import(&old),
             scores: Scores::import(&old),
             local_tensors: LocalTensors::import(&old),
+            choice: Default::default(),
             suspicions: Suspicions::import(old.implicated),
             opened_sums: old.opened_sums.into(),
             digest: old.charter.body.digest(),

@@ -40,6 +40,15 @@ impl Lineage {
         &self.returns
     }
 
+    /// Whether `version` is `older`, was trained from it, or is a copy of such a version.
+    pub fn descends_from(&self, mut version: u64, older: u64) -> bool {
+        while let Some(copy) = self.returns.iter().rfind(|copy| (older + 1..=version).contains(&copy.version))
+        {
+            version = copy.from_version;
+        }
+        older <= version
+    }
+
     /// How many steps up to this version were copies, or were given up by going back.
     pub fn undone_before(&self, mut version: u64) -> u64 {
         let mut undone = 0;

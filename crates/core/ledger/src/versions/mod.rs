@@ -100,6 +100,11 @@ impl Versions {
         self.lineage.returns()
     }
 
+    /// Whether this is the newest version, or one on which that is built.
+    pub(crate) fn leads_to_newest(&self, version: u64) -> bool {
+        self.lineage.descends_from(self.newest().number, version)
+    }
+
     /// Set if the newest version is spoiled, or was built on one that is.
     pub(crate) fn spoiled(&self) -> Option<Spoiled> {
         self.lineage.spoiled(self.newest().number)

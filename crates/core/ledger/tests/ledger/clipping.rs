@@ -20,7 +20,7 @@ fn a_step_that_is_repeated_after_a_scoring_round_is_clipped_as_it_was() {
     deal(&mut rig, &[60; 5]);
     rig.seal_with(0..5);
     rig.play_until(Stage::Unmask);
-    rig.send_releases(0..5).order(Decision::Score(None));
+    rig.send_releases(0..5).order(Decision::Score(None, None));
     set_rounds(&mut rig, 9);
     restore(&mut rig, 1);
     assert_eq!(clipping_of_next_round(&mut rig).bound, first_time.bound);

@@ -5,10 +5,8 @@ use std::ops::Range;
 use wardround_fixtures::CurrentStudy;
 use wardround_ledger::Decision;
 use wardround_model::Metrics;
-use wardround_protocol::{BestRule, Mode, Settings, Steering};
+use wardround_protocol::{Settings, Steering};
 
-use crate::choosing::loss;
-use crate::deletion::retain;
 use crate::rig::*;
 
 #[test]
@@ -28,20 +26,6 @@ fn a_study_of_sums_makes_up_for_undone_versions_as_far_as_its_charter_allows() {
             assert_eq!(rig.ledger.study().unwrap().last_version(), rounds + if has_sums { extra } else { 0 });
         }
     }
-}
-
-#[test]
-fn going_back_in_two_steps_finds_the_same_best_version_as_in_one() {
-    let rule =
-        BestRule { metric: "loss".into(), site: None, mode: Mode::Min, patience: None, min_delta: 0.0 };
-    let mut rig = long_study(4, 4, |charter| (charter.best, charter.scores_last) = (Some(rule), true));
-    retain(&mut rig, |it| (it.last, it.every) = (4, Some(4)));
-    for figure in [2.0, 1.0, 0.3, 0.35, 0.33, 0.36, 0.34, 0.31, 0.6, 0.29] {
-        save(&mut rig, 0..4, Some(loss(figure)));
-    }
-    restore(&mut rig, 9);
-    restore(&mut rig, 8);
-    assert_eq!(rig.ledger.study().unwrap().best().unwrap().version, 7);
 }
 
 /// Saves a version with these sites alone.

@@ -7,10 +7,12 @@ use rand::{RngExt, SeedableRng};
 use wardround_fixtures::CurrentStudy;
 use wardround_identity::Time;
 use wardround_ledger::{Backup, Decision, Ledger, Outcome, Study};
+use wardround_model::Vote;
 use wardround_protocol::{BestRule, Event, Mode, Operation, Settings, Stage, Steering, Target};
 
 use crate::choosing::loss;
 use crate::deletion::{begin_backup, retain};
+use crate::histories::ranking::Ranking;
 use crate::restores::{restore, waive};
 use crate::rig::*;
 
@@ -32,12 +34,7 @@ struct World {
     rig: Rig,
     /// The versions that each running backup lists, by its id.
     backups: BTreeMap<u64, BTreeSet<u64>>,
-    /// The figures of the versions that the study has not gone back over.
-    figures: BTreeMap<u64, f64>,
-    /// Those that it had when it went back, by its newest version then. Going back again can take them up.
-    left: BTreeMap<u64, BTreeMap<u64, f64>>,
-    /// The best versions that it has had since the latest save.
-    given_up: Vec<u64>,
+    ranking: Ranking,
     /// The first of the last versions, as of the latest save. Going back adds a version and deletes none for that.
     first_of_the_last: u64,
 }
@@ -49,14 +46,8 @@ impl World {
         let mut rig = Rig::signed(INVITED, QUORUM, |charter| charter.best = Some(rule));
         let target = Target { loss_millionths: Some(100_000), ..Target::default() };
         rig.steer(Steering::Amend(Settings { rounds: 999, target, ..study(&rig).settings().clone() }));
-        let mut world = Self {
-            rig,
-            backups: BTreeMap::new(),
-            figures: BTreeMap::new(),
-            left: BTreeMap::new(),
-            given_up: Vec::new(),
-            first_of_the_last: 0,
-        };
+        let mut world =
+            Self { rig, backups: BTreeMap::new(), ranking: Ranking::default(), first_of_the_last: 0 };
         world.give_the_rule();
         world
     }
@@ -75,13 +66,11 @@ impl World {
             4 => {
                 let kept = Vec::from_iter(kept(&self.rig));
                 let earlier = kept[rng.random_range(0..kept.len())];
-                self.left.insert(self.rig.version(), self.figures.clone());
-                self.given_up.extend(study(&self.rig).best().map(|best| best.version));
+                self.ranking.go_back(self.rig.version(), earlier, |it| kept.contains(&it));
                 assert_eq!(self.rig.steer(Steering::Restore(self.rig.restoration(earlier))), Outcome::Done);
-                self.figures = self.left.range(earlier..).next().unwrap().1.clone();
-                self.figures.retain(|&version, _| version <= earlier);
             }
             5 => {
+                self.ranking.leave(self.rig.version());
                 let backup = Backup::of(&self.rig.ledger);
                 restore(&mut self.rig, &backup);
                 assert_eq!(kept(&self.rig), listed(&backup));
@@ -95,11 +84,14 @@ impl World {
     }
 
     fn save(&mut self, figure: f64) {
-        self.figures.insert(self.rig.version(), figure);
-        self.given_up.clear();
+        let (vote, kept) = (if figure < 0.3 { Vote::Won } else { Vote::Lost }, kept(&self.rig));
+        self.ranking.note_vote(self.rig.version(), vote, true, |it| kept.contains(&it));
+        self.ranking.given_up.clear();
         self.rig.play_until(Stage::Unmask);
         self.rig.send_releases(0..INVITED);
-        let new = edited(self.rig.numbered_version(), |it| it.metrics = Some(loss(figure)));
+        let new = edited(self.rig.numbered_version(), |it| {
+            (it.metrics, it.vote) = (Some(loss(figure)), Some(vote))
+        });
         self.rig.order(Decision::Save(new));
         self.rig.steer(Steering::Resume);
         self.note_the_last();
@@ -120,8 +112,7 @@ impl World {
 
     fn check(&self, seed: u64) {
         let (study, kept) = (study(&self.rig), kept(&self.rig));
-        let candidates = self.figures.iter().filter(|(version, _)| kept.contains(version));
-        let best = candidates.min_by(|a, b| a.1.total_cmp(b.1)).map(|(&version, _)| version);
+        let best = self.ranking.best(|it| kept.contains(&it));
         assert_eq!(study.best().map(|best| best.version), best, "seed {seed}");
 
         let by_the_rule = study
@@ -132,8 +123,13 @@ impl World {
             Event::TargetReached { version } => Some(version),
             _ => None,
         });
-        let mut reasons = BTreeSet::from_iter(by_the_rule.map(|it| it.number).chain(best).chain(at_target));
-        reasons.extend(self.backups.values().flatten().chain(&self.given_up));
+        let mut reasons = BTreeSet::from_iter(
+            by_the_rule
+                .map(|it| it.number)
+                .chain(self.ranking.rival(|it| kept.contains(&it)))
+                .chain(at_target),
+        );
+        reasons.extend(self.backups.values().flatten().chain(&self.ranking.given_up));
         assert!(reasons.is_subset(&kept), "seed {seed}: {reasons:?} are needed, and {kept:?} are kept");
         // A backup also holds the version after those that it lists, in case its snapshot is taken late.
         assert!(kept.len() <= reasons.len() + self.backups.len(), "seed {seed}: {kept:?} for {reasons:?}");

@@ -47,7 +47,7 @@ fn a_scoring_round_is_remembered_when_its_version_is_evaluated_again_and_again()
         save(&mut rig, 0..8, 0, Metrics::default());
         rig.seal_with(0..8);
         rig.play_until(Stage::Unmask);
-        rig.send_releases(0..12).order(Decision::Score(Some(metrics(8, 800))));
+        rig.send_releases(0..12).order(Decision::Score(Some(metrics(8, 800)), None));
         rig = for_many_rounds(rig);
         assert_eq!([(); 2].map(|()| shown(&mut rig, 0..8, weight, records)), [0, 0]);
         assert_eq!(shown(&mut rig, 0..8, 0, 0), 2);

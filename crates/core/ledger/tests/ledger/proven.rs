@@ -220,7 +220,7 @@ fn no_version_is_made_from_the_check_of_another_sum() {
     let checked =
         of_nobody.checked_sum([of_nobody.check(0..layout.row_count(), zeros, &[], rng).unwrap().range()]);
     let (marks, metrics) = (&rig.encode(0).1, &rig.encode(0).1);
-    let sum = Sum { checked: checked.unwrap(), figures: &Default::default(), marks, metrics };
+    let sum = Sum { vote: None, checked: checked.unwrap(), figures: &Default::default(), marks, metrics };
     let made = round.judge(format, &reviewed, sum, &rig.model);
     assert!(matches!(made, Err(Failure::Node(_))));
     assert!(matches!(round.failure(format, &reviewed, SumError::Changed { row: 0 }), Failure::Node(_)));

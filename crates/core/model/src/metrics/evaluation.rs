@@ -6,7 +6,7 @@ use std::fmt;
 use super::limbs::{COUNT_LIMIT, VALUE_LIMIT};
 use super::scores::{self, Scores};
 use super::terms::{HEAD_WORDS, MEAN_WORDS};
-use super::{Measurement, MetricKind, MetricTerms};
+use super::{Measurement, MetricKind, MetricTerms, OwnFigure};
 
 /// One site's measurements. They leave the site only inside the masked sum. The default has measured nothing.
 #[derive(Clone, Default, PartialEq)]
@@ -103,6 +103,23 @@ impl Evaluation {
             self.named.insert(name, measurement);
         }
         Ok(())
+    }
+
+    /// The loss, an area, or a named sum or mean. A site that lacks either class has no area.
+    pub fn own_figure(&self, name: &str) -> Option<OwnFigure> {
+        let classes = self.scores.as_ref().map(Scores::totals);
+        let area = |index: usize| Some(self.scores.as_ref()?.kept.areas(classes?)?[index]);
+        let (value, named) = match name {
+            "loss" => (self.loss.as_ref()?.value, None),
+            "auroc" => (area(0)?, None),
+            "auprc" => (area(1)?, None),
+            _ => self.named.get(name).map(|it| (it.value, Some(it.records)))?,
+        };
+        // The records of a named mean may depend on the model, as those of a precision do.
+        let records =
+            self.loss.as_ref().map(|it| it.records).or(classes.map(|it| it[0] + it[1])).or(named)?;
+        let cases = classes.filter(|_| name == "auroc").map(|it| it[0].min(it[1]));
+        Some(OwnFigure { value, records, cases })
     }
 
     pub fn has_reported(&self, name: &str) -> bool {

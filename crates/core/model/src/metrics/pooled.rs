@@ -49,7 +49,6 @@ pub struct Provenance {
     /// How many of them are in each figure that is shown, by its name. The names include `loss`, `auroc` and `auprc`.
     pub sites: BTreeMap<String, u32>,
     /// How far the binning of the scores and the blur can have moved `auroc` and `auprc`. It is given for a withheld figure too.
-    /// A named metric has an entry if its figure is only a bound, which stands in for a small count.
     pub errors: BTreeMap<String, f64>,
     /// Whether each site blurred its counts first. That moves a figure by up to about its sampling error.
     pub blurred: bool,

@@ -21,14 +21,6 @@ pub struct Pooling<'a> {
     /// The sum of those sites' weights. The audit log shows it, and it is often their number of records.
     pub weight: u64,
     pub evaluated_version: u64,
-    pub ranked: Option<Ranked<'a>>,
-}
-
-/// The metric by which a study picks its best version. A bound stands in for a small count that makes a version good.
-#[derive(Clone, Copy)]
-pub struct Ranked<'a> {
-    pub metric: &'a str,
-    pub is_more_better: bool,
 }
 
 impl Pooling<'_> {
@@ -58,8 +50,7 @@ impl Pooling<'_> {
         if loss.is_none() && scores.is_none() && self.terms.named.is_empty() {
             return None;
         }
-        let mut mean_loss =
-            loss.as_ref().and_then(|(_, loss)| Some(loss.total?.value / loss.records? as f64));
+        let mean_loss = loss.as_ref().and_then(|(_, loss)| Some(loss.total?.value / loss.records? as f64));
 
         let mut tallies = Vec::new();
         tallies.extend(
@@ -88,18 +79,7 @@ impl Pooling<'_> {
         let line = disclosure::review(&tallies, self.disclosure, self.terms.exact, self.weight);
         for ((name, sites), draft) in sources.into_iter().zip(line) {
             if draft.is_hidden() {
-                let ranked = self.ranked.filter(|it| it.metric == name);
-                let bound = ranked.and_then(|it| draft.bound(self.disclosure, it.is_more_better));
-                let Some((bound, error)) = bound.filter(|_| name != "auroc") else {
-                    provenance.hidden.insert(name.into());
-                    continue;
-                };
-                provenance.sites.insert(name.into(), sites);
-                provenance.errors.insert(name.into(), error);
-                match named.get_mut(name) {
-                    Some(figure) => *figure = Some(bound),
-                    None => (mean_loss, extent) = (bound.value(), Some((sites, draft.tally.records?))),
-                }
+                provenance.hidden.insert(name.into());
                 continue;
             }
             provenance.sites.insert(name.into(), sites);

@@ -7,6 +7,7 @@
 
 use super::blur::resample;
 use super::measurement::ByClass;
+use super::own_areas::KeptScores;
 use super::tally::Part;
 use super::terms::CELL_WORDS;
 use super::{blurred_areas, limbs};
@@ -16,9 +17,12 @@ pub(super) const BINS: usize = 2048;
 /// The total of each class, the two histograms, and the table of ties.
 pub(super) const WORDS: usize = 2 * CELL_WORDS + 2 * BINS + TIE_SLOTS * SLOT_WORDS;
 
-/// One site's scores. Its size does not grow with the number of records.
+/// One site's scores. Its size is bounded, however many records there are.
 #[derive(Clone, PartialEq)]
-pub(super) struct Scores(Vec<Bin>);
+pub(super) struct Scores {
+    bins: Vec<Bin>,
+    pub kept: KeptScores,
+}
 
 /// The pooled scores.
 pub(super) struct Areas {
@@ -60,14 +64,15 @@ const RAREST_TIE: u64 = 64;
 
 impl Scores {
     pub fn new() -> Self {
-        Self(vec![Bin::default(); BINS])
+        Self { bins: vec![Bin::default(); BINS], kept: KeptScores::default() }
     }
 
     /// `score` is from 0 to 1.
     pub fn add(&mut self, score: f64, is_positive: bool) {
         // A score of -0.0 has other bits than 0.0, and would make a tie of its own.
         let (score, class) = (score.abs(), usize::from(!is_positive));
-        let bin = &mut self.0[bin_of(score)];
+        self.kept.add(score, class);
+        let bin = &mut self.bins[bin_of(score)];
         bin.records[class] += 1;
         if bin.lead == 0 && bin.score != score {
             (bin.score, bin.tied) = (score, [0, 0]);
@@ -81,21 +86,22 @@ impl Scores {
     }
 
     pub fn totals(&self) -> ByClass<u64> {
-        [0, 1].map(|class| self.0.iter().map(|bin| bin.records[class]).sum())
+        [0, 1].map(|class| self.bins.iter().map(|bin| bin.records[class]).sum())
     }
 
     /// Appends [`WORDS`] words, after resampling each class to its blurred total from an offset between 0 and 1.
     pub fn write(&self, blurred_totals: ByClass<u64>, offsets: ByClass<f64>, words: &mut Vec<u32>) {
         // Each bin becomes two cells: the records of its tie, and the others.
         let cells = [0, 1].map(|class| {
-            let cells = self.0.iter().flat_map(|bin| [bin.tied[class], bin.records[class] - bin.tied[class]]);
+            let cells =
+                self.bins.iter().flat_map(|bin| [bin.tied[class], bin.records[class] - bin.tied[class]]);
             Vec::from_iter(resample(&Vec::from_iter(cells), blurred_totals[class], offsets[class]))
         });
         blurred_totals.iter().for_each(|&total| limbs::write_cell(total, words));
         words.extend(cells.iter().flat_map(|cells| cells.chunks(2).map(|bin| (bin[0] + bin[1]) as u32)));
 
         let (totals, mut slots) = (self.totals(), vec![vec![0; SLOT_WORDS]; TIE_SLOTS]);
-        for (index, Bin { score, tied, .. }) in self.0.iter().enumerate() {
+        for (index, Bin { score, tied, .. }) in self.bins.iter().enumerate() {
             let is_common = |class: usize| tied[class] > totals[class] / RAREST_TIE;
             if tied[0] + tied[1] >= 2 && (is_common(0) || is_common(1)) {
                 let (slot, check) = slot_and_check(*score);

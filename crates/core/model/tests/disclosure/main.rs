@@ -141,41 +141,6 @@ fn the_only_records_of_a_small_site_are_hidden_among_equal_ones() {
 }
 
 #[test]
-fn a_small_count_in_the_ranked_metric_gives_the_same_bound_whatever_it_is() {
-    for (rare, usual) in [(0.0, 1.0), (1.0, 0.0), (0.0, 100.0)] {
-        let pool =
-            |cases| CENSUS.ranked(usual > rare).pool(&[column(MetricKind::Mean, &flag(cases, rare, usual))]);
-        let [none, three, five] = [[0; 5], [1, 1, 1, 0, 0], [1; 5]].map(pool);
-        let off = |it: &Metrics| (it.named["0"].as_ref().unwrap().value().unwrap() - usual).abs();
-        assert_eq!(none, three);
-        assert!(off(&none) < off(&five) && off(&none) <= none.error("0").unwrap() + 1e-12);
-        assert!(none.has_every_site("0") && five.error("0").is_none());
-    }
-    let line = CENSUS.ranked(false).pool(&[sum(&[1.0, 0.0, 0.0]), sum(&[1.0; 3])]);
-    assert_eq!(Vec::from_iter(line.named.into_values()), [Some(Figure::Sum { value: 4.5 }), None]);
-}
-
-#[test]
-fn a_low_rate_of_errors_in_percent_has_a_bound_too() {
-    let pool = |cases| CENSUS.ranked(false).pool(&[column(MetricKind::Mean, &flag(cases, 100.0, 0.0))]);
-    let [one, four, five] = [[1, 0, 0, 0, 0], [1, 1, 1, 1, 0], [1; 5]].map(pool);
-    let value = |it: &Metrics| it.named["0"].as_ref().unwrap().value().unwrap();
-    assert!(one == four && one.has_every_site("0"));
-    assert!((value(&four) / value(&five) - 0.9).abs() < 1e-9);
-}
-
-#[test]
-fn no_bound_flatters_a_version_or_stands_for_half_of_the_records() {
-    for (is_more_better, value, records) in
-        [(true, 0.0, 100), (false, 1.0, 100), (true, 1.0, 3), (false, 0.0, 3)]
-    {
-        let reports = column(MetricKind::Mean, &vec![vec![value; records]; 3]);
-        assert_eq!(shown(CENSUS.ranked(is_more_better), reports), None);
-    }
-    assert_eq!(shown(CENSUS.ranked(true), sum(&[0.0; 3])), None);
-}
-
-#[test]
 fn a_mean_that_comes_without_its_values_is_hidden_if_it_may_tell_of_a_few_records() {
     for round in [CENSUS, TRAINING] {
         for (rare, usual) in [(0.0, 100.0), (100.0, 0.0), (1.0, 2.0), (2.0, 1.0), (4.0, 3.0)] {
@@ -314,14 +279,8 @@ fn forged_words_give_finite_figures_and_no_small_cell() {
         named: (0..10).map(|it| it.to_string()).zip(kinds.into_iter().cycle()).collect(),
         exact: true,
     };
-    let pooling = Pooling {
-        terms,
-        disclosure: Default::default(),
-        counted_sites: 3,
-        weight: 3,
-        evaluated_version: 0,
-        ranked: None,
-    };
+    let pooling =
+        Pooling { terms, disclosure: Default::default(), counted_sites: 3, weight: 3, evaluated_version: 0 };
     let (mut rng, mut shown) = (SmallRng::seed_from_u64(1), 0);
     for _ in 0..1000 {
         let word = |_| *[0, 0, 0, 3, 3, 3, 3, 3, 3, 1 << 30, u32::MAX].choose(&mut rng).unwrap();

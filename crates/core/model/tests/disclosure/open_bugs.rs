@@ -39,13 +39,6 @@ fn a_figure_that_is_hidden_by_chance_gives_nothing_away() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: best-is-hidden")]
-fn a_version_whose_mistakes_are_all_at_two_sites_has_a_figure_to_be_ranked_by() {
-    let line = CENSUS.ranked(false).pool(&[sum(&[9.0, 9.0, 0.0])]);
-    assert!(line.has_every_site("0"), "known issue: best-is-hidden: the version is passed over");
-}
-
-#[test]
 #[should_panic(expected = "known issue: other-counts-show")]
 fn two_rounds_do_not_show_one_new_case() {
     let cases =

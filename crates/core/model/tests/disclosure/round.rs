@@ -1,7 +1,7 @@
 //! A round's metrics, from each site's measurements to the figures that are logged.
 
 use wardround_model::{
-    Disclosure, Evaluation, Measurement, MetricKind, MetricTerms, Metrics, Pooling, Ranked, Reporter,
+    Disclosure, Evaluation, Measurement, MetricKind, MetricTerms, Metrics, Pooling, Reporter,
 };
 
 /// A metric's kind, and what each site measured.
@@ -12,17 +12,11 @@ pub struct Round {
     pub least_cell: u32,
     pub exact: bool,
     pub weight: u64,
-    pub ranked: Option<Ranked<'static>>,
 }
 
-pub const CENSUS: Round = Round { least_cell: 5, exact: true, weight: 0, ranked: None };
+pub const CENSUS: Round = Round { least_cell: 5, exact: true, weight: 0 };
 
 impl Round {
-    /// The same in a study that picks its best version by the first metric.
-    pub fn ranked(self, is_more_better: bool) -> Self {
-        Self { ranked: Some(Ranked { metric: "0", is_more_better }), ..self }
-    }
-
     /// The metrics are named by their indices.
     pub fn pool(self, reports: &[Reports]) -> Metrics {
         let named = reports.iter().enumerate().map(|(index, (kind, _))| (index.to_string(), kind.clone()));
@@ -51,16 +45,9 @@ impl Round {
                 .for_each(|(sum, word)| *sum = sum.wrapping_add(word));
         }
         let (disclosure, counted_sites) = (Disclosure { least_cell: self.least_cell }, sites.len() as u32);
-        Pooling {
-            terms,
-            disclosure,
-            counted_sites,
-            weight: self.weight,
-            evaluated_version: 0,
-            ranked: self.ranked,
-        }
-        .read(&sum)
-        .unwrap()
+        Pooling { terms, disclosure, counted_sites, weight: self.weight, evaluated_version: 0 }
+            .read(&sum)
+            .unwrap()
     }
 }
 

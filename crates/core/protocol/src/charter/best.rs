@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::Name;
-use wardround_model::{MetricKind, Metrics, SiteMetrics, short_figure};
+use wardround_model::{Ballot, MetricKind, Metrics, SiteMetrics, Vote, short_figure};
 
 use super::Charter;
 
@@ -12,12 +12,12 @@ use super::Charter;
 pub struct BestRule {
     /// `loss`, `auroc`, `auprc`, or a sum or a mean that the charter names.
     pub metric: String,
-    /// Set if the figure is this site's own, and not the pooled one.
+    /// Set if this shown site alone votes.
     pub site: Option<Name>,
     pub mode: Mode,
-    /// The study stops training once this many figures in a row have not improved.
+    /// The study stops training once this many versions in a row have lost their vote.
     pub patience: Option<u32>,
-    /// Only an improvement by more than this renews the patience.
+    /// A site votes for a version only if its own figure has improved by more than this.
     pub min_delta: f64,
 }
 
@@ -29,35 +29,22 @@ pub enum Mode {
     Max,
 }
 
-/// The best version so far, and the figure that makes it so.
+/// The version that the sites have voted the best so far.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Best {
     pub version: u64,
     pub metric: String,
     pub site: Option<Name>,
-    pub value: f64,
+    /// Its figure as the audit log has it, unless that is hidden. It has no part in the choice.
+    pub value: Option<f64>,
 }
 
-/// A version's figure that counts.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Ranked {
-    /// As the audit log shows it.
-    pub figure: f64,
-    /// What versions are compared by. It is the figure without the jumps at which sites came or went.
-    pub score: f64,
-    /// It is unset while a lack of progress may be only such a jump.
-    pub uses_patience: bool,
-    /// Its sites gave the figure before it too, and it beats all of their earlier ones.
-    pub renews_patience: bool,
-}
-
-/// How long a study has waited for a better figure.
+/// How long a study has waited for a better version.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Patience {
-    /// The last figure that renewed it.
-    to_beat: Option<f64>,
-    /// How many figures have come since.
-    waited: u32,
+    /// How many votes in a row were lost. The first after a renewal does not count, since its version has usually had one
+    /// before, or is a copy.
+    pub lost: Option<u32>,
 }
 
 /// Why a charter's terms for scoring and choosing versions cannot be kept.
@@ -82,53 +69,48 @@ pub enum BadBest {
 }
 
 impl BestRule {
-    /// The figure by which a round's evaluation is ranked. A pooled one must cover every counted site, since the site
-    /// that is missing may be the one on which the model fails.
-    pub fn figure(&self, metrics: &Metrics) -> Option<f64> {
-        let value = match &self.site {
+    /// The figure that a round's sites have reported together, or that of the one site that votes.
+    pub fn shown_figure(&self, metrics: &Metrics) -> Option<f64> {
+        match &self.site {
             Some(site) => metrics.by_site.get(site.as_str())?.value(&self.metric),
-            None if metrics.has_every_site(&self.metric) => {
-                SiteMetrics::from(metrics.clone()).value(&self.metric)
-            }
-            None => None,
-        };
-        value.filter(|value| value.is_finite())
-    }
-
-    /// By how much `figure` is better than `other`.
-    pub fn gain(&self, figure: f64, other: f64) -> f64 {
-        match self.mode {
-            Mode::Min => other - figure,
-            Mode::Max => figure - other,
+            None => SiteMetrics::from(metrics.clone()).value(&self.metric),
         }
     }
-}
 
-impl Ranked {
-    /// For a figure that is compared as it is.
-    pub fn as_shown(figure: f64) -> Self {
-        Self { figure, score: figure, uses_patience: true, renews_patience: false }
+    /// By how much `figure` is better than `other`, beyond the least improvement that counts.
+    pub fn gain(&self, figure: f64, other: f64) -> f64 {
+        match self.mode {
+            Mode::Min => other - figure - self.min_delta,
+            Mode::Max => figure - other - self.min_delta,
+        }
     }
 }
 
 impl Patience {
-    /// Takes the figure of a round that has saved a version.
-    pub fn note(&mut self, rule: &BestRule, ranked: Ranked) {
-        if self.to_beat.is_none_or(|to_beat| rule.gain(ranked.score, to_beat) > rule.min_delta) {
-            *self = Self { to_beat: Some(ranked.score), waited: 0 };
-        } else if ranked.renews_patience {
-            self.waited = 0;
-        } else if ranked.uses_patience {
-            self.waited = self.waited.saturating_add(1);
-        }
+    /// Takes the vote of a round that has saved a version.
+    pub fn note(&mut self, vote: Vote) {
+        self.lost = Some(self.lost.filter(|_| vote == Vote::Lost).map_or(0, |lost| lost.saturating_add(1)));
     }
 
     pub fn has_run_out(&self, charter: &Charter) -> bool {
-        charter.best.as_ref().and_then(|rule| rule.patience).is_some_and(|most| self.waited >= most)
+        charter.best.as_ref().and_then(|rule| rule.patience).is_some_and(|most| self.lost >= Some(most))
     }
 }
 
 impl Charter {
+    /// A shown site votes only if the rule names it. It is there to validate the model, and its vote would be no secret.
+    pub fn may_vote(&self, site: &Name) -> bool {
+        let is_pooled = || !self.shown_sites.contains(site);
+        self.best.as_ref().is_some_and(|rule| rule.site.as_ref().map_or_else(is_pooled, |only| only == site))
+    }
+
+    /// Reads the sum of these counted sites' ballots. With fewer voters than a pooled figure needs, the result could be one
+    /// site's vote, so there is none.
+    pub fn tally<'a>(&self, ballots: [i64; 2], counted: impl Iterator<Item = &'a Name>) -> Option<Vote> {
+        let least_voters = if self.best.as_ref()?.site.is_some() { 1 } else { Metrics::LEAST_SITES };
+        Ballot::tally(ballots, counted.filter(|site| self.may_vote(site)).count() as u32, least_voters)
+    }
+
     pub(crate) fn check_best(&self) -> Result<(), BadBest> {
         if self.best.is_some() || self.scores_last {
             if self.privacy.is_some() {
@@ -167,13 +149,13 @@ impl Mode {
 
 impl std::fmt::Display for Best {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(
-            f,
-            "version {}, with {} {}",
-            self.version,
-            self.metric.escape_debug(),
-            short_figure(self.value)
-        )?;
-        self.site.iter().try_for_each(|site| write!(f, " at {site}"))
+        let Self { version, metric, site, value } = self;
+        match value {
+            Some(value) => {
+                write!(f, "version {version}, with {} {}", metric.escape_debug(), short_figure(*value))
+            }
+            None => write!(f, "version {version}, by its hidden {}", metric.escape_debug()),
+        }?;
+        site.iter().try_for_each(|site| write!(f, " at {site}"))
     }
 }

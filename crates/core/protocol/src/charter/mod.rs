@@ -5,7 +5,6 @@
 mod best;
 mod encoding;
 mod old;
-mod panel;
 mod round_limits;
 mod shown_sites;
 pub(crate) mod sums;
@@ -24,9 +23,8 @@ use wardround_model::{
 use wardround_plan::{ClipNorm, Terms};
 use wardround_privacy::{BadPrivacy, Privacy};
 
-pub use self::best::{BadBest, Best, BestRule, Mode, Patience, Ranked};
+pub use self::best::{BadBest, Best, BestRule, Mode, Patience};
 pub use self::old::{CharterV1, CharterV2, OldCharter};
-pub use self::panel::Panel;
 pub use self::round_limits::RoundLimits;
 pub use self::shown_sites::{BadShownSites, MetricSlot};
 use crate::{FirstModel, Hyperparameters, Members, ModelUse, Risk, Series};
@@ -183,7 +181,8 @@ impl Charter {
         let averaged = self.tensors.averaged_layout(layout);
         let terms = averaged.terms(&self.limits, self.precision, &self.hyperparameters.optimizer);
         let sums = self.sums.arrays(self.copies(layout).array());
-        Terms { sums, allows_dominant_site: !self.forbids_lopsided_sums(), ..terms }
+        let ballot = self.best.as_ref().map(|_| wardround_model::Ballot::PART);
+        Terms { sums, ballot, allows_dominant_site: !self.forbids_lopsided_sums(), ..terms }
     }
 
     /// The same for a scoring round, whose uploads have no tensors and no named sums.

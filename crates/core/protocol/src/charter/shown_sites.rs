@@ -8,10 +8,9 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::Name;
-use wardround_model::{Evaluation, Metrics, Pooling, Provenance, Ranked};
+use wardround_model::{Evaluation, Metrics, Pooling, Provenance};
 
 use super::Charter;
-use super::best::Mode;
 
 /// Each slot makes every upload about 21 kB longer.
 const MAX_SHOWN_SITES: usize = 16;
@@ -106,13 +105,7 @@ impl Charter {
     ) -> Option<Metrics> {
         let slot = |index: usize| {
             let sites = weights.iter().filter(|(site, _)| self.metric_slot(site).index == index);
-            let rule = self
-                .best
-                .as_ref()
-                .filter(|rule| rule.site.as_ref().map_or(0, |it| self.metric_slot(it).index) == index);
             let pooling = Pooling {
-                ranked: rule
-                    .map(|rule| Ranked { metric: &rule.metric, is_more_better: rule.mode == Mode::Max }),
                 terms: &self.metrics,
                 disclosure: self.disclosure,
                 counted_sites: sites.clone().count() as u32,

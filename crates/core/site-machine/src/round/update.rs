@@ -141,7 +141,10 @@ impl Round {
         let (format, own) = (&witness.body.format, self.update.own.as_ref()?);
         let (round, site, dealing) = (self.number(), turn.me.name.clone(), &own.member.dealing.body);
         let upload = turn.me.key.sign(Upload { study: self.invited.study(), round, site, context, hash });
-        let (statement, size) = (format.statement(dealing.weight), format.body_bytes(dealing.weight));
+        let (statement, size) = (
+            format.statement_of(&turn.me.name, dealing.weight),
+            format.body_bytes_of(&turn.me.name, dealing.weight),
+        );
         let case = Case::new(context, threshold, turn.write_ahead.secrets.clone(), &statement, hash);
         let obligation = format.obligation(&upload.body, own.ring_index, dealing);
 
@@ -221,7 +224,11 @@ impl Round {
     fn start(&self, turn: &mut Turn) -> State {
         match turn.write_ahead.contribution.clone() {
             None => {
-                turn.effects.push(Effect::Train(TrainJob::new(&self.invited, turn.write_ahead.weight)));
+                turn.effects.push(Effect::Train(TrainJob::new(
+                    &self.invited,
+                    &turn.me.name,
+                    turn.write_ahead.weight,
+                )));
                 State::Training
             }
             Some(Contribution::Masked { upload, size }) => {
@@ -250,8 +257,8 @@ impl Round {
         };
         let format =
             context.format(layout, self.invited.charter()).map_err(|_| Misbehaviour::UnusableEncoding)?;
-        let statement = format.statement(turn.write_ahead.weight);
-        let body_bytes = format.body_bytes(turn.write_ahead.weight);
+        let statement = format.statement_of(&turn.me.name, turn.write_ahead.weight);
+        let body_bytes = format.body_bytes_of(&turn.me.name, turn.write_ahead.weight);
         let job = PrepareJob { round: context.round, statement, body_bytes };
         // With noise, the times of the steps are fixed, so nothing would be gained.
         let has_repeated = self.invited.charter().privacy.is_none()
@@ -288,7 +295,14 @@ impl Round {
         let job = match (charter.privacy, contents) {
             (None, Contents::Plain(trained)) => {
                 let (base, trained) = if context.is_scoring {
-                    (base.only(|_| false), Trained { evaluation: trained.evaluation, ..Trained::default() })
+                    (
+                        base.only(|_| false),
+                        Trained {
+                            evaluation: trained.evaluation,
+                            ballot: trained.ballot,
+                            ..Trained::default()
+                        },
+                    )
                 } else {
                     (base, trained)
                 };
@@ -299,9 +313,10 @@ impl Round {
                     site_secret: turn.me.key.derive_secret("wardround metric blur v1"),
                     round_secret: secrets.mark_key(),
                 };
+                let ballot = if charter.may_vote(&turn.me.name) { trained.ballot.integers() } else { [0; 2] };
                 let seed = rounding_seed(&turn.me.name, self.invited.invitation().era());
                 let update = PlannedUpdate { base, trained, weight: turn.write_ahead.weight, seed };
-                let work = Work::Planned { update, reporter, slot, mark_key: secrets.mark_key() };
+                let work = Work::Planned { update, reporter, slot, ballot, mark_key: secrets.mark_key() };
                 MaskJob { round, body, work, charge: None, fixed_delay: None }
             }
             (Some(terms), Contents::Noised { update, delay }) => {

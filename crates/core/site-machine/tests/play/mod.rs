@@ -135,6 +135,7 @@ impl Play {
             local_from: Vec::new(),
             returns: Vec::new(),
             is_scoring: false,
+            best: None,
         };
         let approved = invitation.charter.body.digest();
         let sites = kits.iter().map(|kit| boot(kit, approved, Memory::default(), 10)).collect();

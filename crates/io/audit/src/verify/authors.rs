@@ -284,6 +284,7 @@ impl Authors {
             | Event::AggregatorBarred { .. }
             | Event::TargetReached { .. }
             | Event::Scored { .. }
+            | Event::Voted { .. }
             | Event::PatienceRanOut { .. }
             | Event::StudyFinished { .. }
             | Event::Alliance(_) => return None,

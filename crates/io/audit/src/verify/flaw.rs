@@ -135,6 +135,10 @@ pub enum Flaw {
     WrongScoring,
     #[error("the study trains on although its patience has run out, or says that it has run out too early")]
     WrongPatience,
+    #[error(
+        "a vote is not on the version that the last round evaluated, or is against one that was never the best"
+    )]
+    WrongVote,
     #[error("the privacy budget that the line calls spent is not what the accepted uploads have cost")]
     WrongEpsilon,
     #[error("the study breaks its charter: {0}")]

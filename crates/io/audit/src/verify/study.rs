@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use wardround_identity::{Digest, Name, PublicKey, Signature, Signed, Time};
 use wardround_legacy::audit as old;
-use wardround_model::Metrics;
+use wardround_model::Vote;
 use wardround_plan::RepeatCause;
 use wardround_protocol::numbering::{step_of, version_after_restore};
 use wardround_protocol::{
-    AbortReason, Charter, Conviction, Event, Line, Panel, Patience, PrivacySpent, Ranked, Restoration,
-    RestoreWaiver, Retention, Settings, Upload,
+    AbortReason, Charter, Conviction, Event, Line, Patience, PrivacySpent, Restoration, RestoreWaiver,
+    Retention, Settings, Upload,
 };
 
 use super::eras::Eras;
@@ -57,7 +57,10 @@ pub(super) struct Study {
     /// The versions that have reached a target .
     at_target: BTreeSet<u64>,
     patience: Patience,
-    panel: Panel,
+    /// The versions that have won a vote.
+    winners: BTreeSet<u64>,
+    /// The version that the last round has evaluated, until its vote is logged or another round begins.
+    awaits_vote: Option<u64>,
 
     /// The quorum of the latest settings, with which a finished study would go on.
     last_quorum: u32,
@@ -91,7 +94,8 @@ impl Study {
             is_retention_suspended: false,
             at_target: BTreeSet::new(),
             patience: Patience::default(),
-            panel: Panel::default(),
+            winners: BTreeSet::new(),
+            awaits_vote: None,
 
             last_quorum: settings.quorum,
             inquests: Inquests::default(),
@@ -130,6 +134,7 @@ impl Study {
                 self.restore(version, from_version, hash, signature, root_key)?
             }
             Event::Invited { round, base_version, quorum, sites } => {
+                self.awaits_vote = None;
                 self.invite(round, base_version, quorum, sites.clone(), line.seq, roster)?;
                 let now = Some(line.at).filter(|_| self.charter.privacy.is_none());
                 sites.iter().try_for_each(|site| self.inquests.may_invite(site, now))?
@@ -169,15 +174,9 @@ impl Study {
                 ensure(self.may_delete(from, before), Flaw::UnsignedDeletion)?;
             }
             Event::RestoreWaived { waiver, .. } => self.waive(&waiver, root_key)?,
-            Event::Saved {
-                round, version, hash, parent, sites, clip_norm, epsilon_spent, metrics, ..
-            } => {
+            Event::Saved { round, version, hash, parent, sites, clip_norm, epsilon_spent, .. } => {
                 ensure(!self.patience.has_run_out(&self.charter), Flaw::WrongPatience)?;
-                if let Some(figure) = self.figure(metrics, &sites)
-                    && let Some(rule) = &self.charter.best
-                {
-                    self.patience.note(rule, figure);
-                }
+                self.awaits_vote = Some(self.newest().0);
                 self.round(round)?.save(&sites)?;
                 ensure(self.eras.save(version, clip_norm), Flaw::ClippedOtherwise(round))?;
                 self.extend_chain(version, hash, parent)?;
@@ -185,12 +184,13 @@ impl Study {
                 tally.counted += self.close_round();
                 ensure(epsilon_spent == self.epsilon_spent(), Flaw::WrongEpsilon)?;
             }
-            Event::Scored { round, version, sites, metrics } => {
-                self.figure(metrics, &sites);
+            Event::Scored { round, version, sites, .. } => {
+                self.awaits_vote = Some(version);
                 ensure(self.charter.scores_last && version == self.newest().0, Flaw::WrongScoring)?;
                 self.round(round)?.save(&sites)?;
                 tally.counted += self.close_round();
             }
+            Event::Voted { version, against, result } => self.vote(version, against, result)?,
             Event::PatienceRanOut { version } => {
                 self.between_rounds(version)?;
                 ensure(self.patience.has_run_out(&self.charter), Flaw::WrongPatience)?;
@@ -216,7 +216,8 @@ impl Study {
             Event::AggregatorBarred { round, .. } => _ = self.round(round)?,
             Event::InquestClosed { round, node_at_fault } => self.inquests.close(round, node_at_fault)?,
             Event::TargetReached { version } => {
-                self.between_rounds(version.saturating_add(1))?;
+                self.between_rounds(self.newest().0)?;
+                ensure(self.awaits_vote == Some(version), Flaw::WrongScoring)?;
                 self.at_target.extend(Some(version));
             }
             Event::StudyFinished { version } => {
@@ -240,10 +241,18 @@ impl Study {
         Ok(())
     }
 
-    /// The figure by which the round that has counted these sites is compared with others, if it has one.
-    fn figure(&mut self, metrics: Option<Metrics>, sites: &[Name]) -> Option<Ranked> {
-        let (version, _) = self.newest();
-        self.panel.rank(&self.charter, version, &metrics?, sites)
+    /// The tally is secret, so this checks only that the round had a vote to hold, and against a version that had won one.
+    fn vote(&mut self, version: u64, against: Option<u64>, result: Vote) -> Result<(), Flaw> {
+        let is_due = self.awaits_vote.take() == Some(version) && self.charter.best.is_some();
+        // A study of an earlier release had its best version without a vote.
+        let was_best =
+            |best| self.winners.contains(&best) || best <= *self.winners.first().unwrap_or(&version);
+        ensure(is_due && against.is_none_or(was_best), Flaw::WrongVote)?;
+        self.winners.extend((result == Vote::Won).then_some(version));
+        if version < self.newest().0 {
+            self.patience.note(result);
+        }
+        Ok(())
     }
 
     fn may_delete(&self, from: u64, before: u64) -> bool {
@@ -307,7 +316,6 @@ impl Study {
         ensure(self.models.get(&from_version) == Some(&hash), Flaw::NeverSaved(hash))?;
         self.models.insert(version, hash);
         self.eras.copy(version, from_version);
-        self.panel.go_back(version, from_version);
 
         self.patience = Patience::default();
         Ok(())
@@ -439,7 +447,8 @@ impl TryFrom<old::Study> for Study {
             is_retention_suspended: false,
             at_target: BTreeSet::new(),
             patience: Patience::default(),
-            panel: Panel::default(),
+            winners: BTreeSet::new(),
+            awaits_vote: None,
 
             // The old releases had no patience, and a study goes on without an amendment only after that has run out.
             last_quorum: 0,

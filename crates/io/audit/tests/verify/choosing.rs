@@ -1,7 +1,7 @@
 //! A log must keep to the charter's patience, and may score a version only if the charter says so.
 
-use serde_json::json;
 use wardround_audit::Flaw;
+use wardround_model::Vote;
 use wardround_protocol::{BestRule, Charter, Event, Mode};
 
 use crate::story::*;
@@ -27,7 +27,7 @@ fn a_round_on_the_last_version_may_score_it_and_may_not_save_another() {
 
 #[test]
 fn patience_runs_out_neither_early_nor_late() {
-    let story = |losses: [f64; 2]| {
+    let story = |results: [Vote; 2]| {
         let rule = BestRule {
             metric: "loss".into(),
             site: None,
@@ -36,22 +36,10 @@ fn patience_runs_out_neither_early_nor_late() {
             min_delta: 0.0,
         };
         let mut story = Story::new();
-        // Only figures of the same sites use up the patience at once.
-        *story.event("1 accept d") = accepted(1, "c");
-        story.insert_before("1 seal", accepted(1, "e"));
-        for label in ["1 seal", "1 save"] {
-            let (Event::Sealed { sites, .. } | Event::Saved { sites, .. }) = story.event(label) else {
-                unreachable!()
-            };
-            *sites = ["a", "b", "c", "e"].map(name).into();
-        }
-        for (label, loss) in ["1 save", "3 save"].into_iter().zip(losses) {
-            let Event::Saved { metrics, .. } = story.event(label) else { unreachable!() };
-            let provenance = json!({
-                "evaluated_version": 0, "counted_sites": 3, "sites": { "loss": 3 }, "errors": {}, "blurred": true
-            });
-            let figures = json!({ "sites": 3, "records": 99, "loss": loss, "provenance": provenance });
-            *metrics = serde_json::from_str(&figures.to_string()).unwrap();
+        for (label, version) in [("1 save", 0u64), ("3 save", 1)] {
+            let vote =
+                Event::Voted { version, against: version.checked_sub(1), result: results[version as usize] };
+            story.events.insert(story.position(label) + 1, ("vote".into(), Step::Record(vote.into())));
         }
         story.add("4 accept a", accepted(4, "a"));
         story.add("4 accept b", accepted(4, "b"));
@@ -60,13 +48,16 @@ fn patience_runs_out_neither_early_nor_late() {
         story.events.push(("end".into(), Step::Sign));
         story
     };
-    assert_eq!(story([2.0, 1.0]).flaw(), None);
-    assert_eq!(story([1.0, 2.0]).flaw(), Some(Flaw::WrongPatience));
-    let mut amended = story([1.0, 2.0]);
+    assert_eq!(story([Vote::Won; 2]).flaw(), None);
+    assert_eq!(story([Vote::Won, Vote::Lost]).flaw(), Some(Flaw::WrongPatience));
+    let mut amended = story([Vote::Won, Vote::Lost]);
     let Event::StudyStarted { settings, .. } = amended.event("start").clone() else { unreachable!() };
     amended.insert_before("4 invite", Event::Amended { settings, by: name("operator") });
     assert_eq!(amended.flaw(), None);
-    let mut early = story([2.0, 1.0]);
+    let mut early = story([Vote::Won; 2]);
     early.insert_before("4 invite", Event::PatienceRanOut { version: 2 });
     assert_eq!(early.flaw(), Some(Flaw::WrongPatience));
+    let mut twice = story([Vote::Won; 2]);
+    twice.insert_before("4 invite", Event::Voted { version: 1, against: Some(0), result: Vote::Won });
+    assert_eq!(twice.flaw(), Some(Flaw::WrongVote));
 }

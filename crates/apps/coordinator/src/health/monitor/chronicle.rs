@@ -108,6 +108,7 @@ fn tell(Line { seq, at, study: name, event, .. }: Line, began: &mut BTreeMap<Nam
         }
         Event::TargetReached { version } => info!(seq, study, version, "a version has reached the target"),
         Event::Scored { round, version, .. } => info!(seq, study, round, version, "scored the last version"),
+        Event::Voted { version, result, .. } => info!(seq, study, version, ?result, "the sites have voted"),
         Event::PatienceRanOut { version } => info!(seq, study, version, "the study's patience has run out"),
         Event::StudyFinished { version } => info!(seq, study, version, "finished the study"),
         Event::StudyStarted { .. } | Event::Resumed { .. } | Event::RestoreWaived { .. } => {

@@ -124,7 +124,7 @@ impl Trial {
             let places = self.keep(best.version, folder, &best_model, &best_pretrained).await?;
             text += &format!("\nThe best is {best}. It is {places}");
         } else if self.has_best_rule {
-            text += "\nNo version is the best, because no round had the figure that [best] names from all its sites.";
+            text += "\nNo version is the best, because too few sites reported the figure that [best] names.";
         }
         // A script may do more after its loop, such as writing a report.
         let _ = timeout(WIND_UP, self.wait_for_agents()).await;

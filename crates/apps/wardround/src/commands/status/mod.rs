@@ -336,7 +336,6 @@ fn quality(status: &Status) -> Option<String> {
         let cause = match (metrics.auroc().is_some(), provenance.is_some_and(|it| it.blurred)) {
             (true, true) => "binning the scores and blurring the counts",
             (false, true) => "blurring the counts",
-            (_, false) if metrics.error("loss").is_some() => "hiding a small count",
             (_, false) => "binning the scores",
         };
         text += &format!("\n         {cause} moved {}", errors.join(" and "));

@@ -4,7 +4,7 @@
 
 mod operator;
 mod promises;
-mod ranking;
+pub mod ranking;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -202,7 +202,8 @@ impl History {
         }
         self.send_shares_until(Study::can_unmask, Rig::send_releases);
         let mut new = self.rig.numbered_version();
-        (new.forecast, new.metrics) = (learned, self.operator.as_mut().and_then(Operator::figures));
+        new.forecast = learned;
+        (new.metrics, new.vote) = self.operator.as_mut().map(Operator::figures).unwrap_or_default();
         self.rig.order(Decision::Save(new));
         self.eras.push(era + 1);
         self.has_switched = false;
@@ -221,7 +222,8 @@ impl History {
         }
         self.meddle_in_the_round()?;
         self.send_shares_until(Study::can_unmask, Rig::send_releases);
-        self.rig.order(Decision::Score(self.operator.as_mut().and_then(Operator::figures)));
+        let (metrics, vote) = self.operator.as_mut().map(Operator::figures).unwrap_or_default();
+        self.rig.order(Decision::Score(metrics, vote));
         Some(())
     }
 

@@ -10,7 +10,7 @@ use rand::prelude::*;
 use wardround_fixtures::CurrentStudy;
 use wardround_identity::{Membership, Time};
 use wardround_ledger::{Backup, Command, Decision, Ledger, Outcome};
-use wardround_model::{Decay, Metrics, Schedule};
+use wardround_model::{Decay, Metrics, Schedule, Vote};
 use wardround_protocol::{
     BACKUP_LEASE, BestRule, Charter, Graph, Mode, Operation, RestoreWaiver, RetryWait, Risk, RoundLimits,
     Settings, Steering,
@@ -73,9 +73,16 @@ pub fn traced_seed() -> Option<u64> {
 }
 
 impl Operator {
-    /// What a round's sites report of the version that they received.
-    pub fn figures(&mut self) -> Option<Metrics> {
-        self.rng.random_ratio(7, 8).then(|| loss(self.rng.random()))
+    /// What a round's sites report of the version that they received, and how they vote on it.
+    pub fn figures(&mut self) -> (Option<Metrics>, Option<Vote>) {
+        let figure = self.rng.random_ratio(7, 8).then(|| self.rng.random::<f64>());
+        // The last digits decide the vote, so that it does not follow from the figure.
+        (
+            figure.map(loss),
+            figure.and_then(|it| {
+                [None, Some(Vote::Won), Some(Vote::Lost), Some(Vote::Lost)][(it * 1e9) as usize % 4]
+            }),
+        )
     }
 }
 

@@ -29,7 +29,7 @@ pub enum Promise {
     ClippedAlike,
     /// Only a step from the first model may lack a bound on outliers.
     Bounded,
-    /// The best version is the one with the best figure among those that are kept and were not given up.
+    /// The best version is the last winner of a vote among those that were not given up.
     Best,
     KeepsWhatTheRuleKeeps,
     KeepsTheBest,
@@ -145,10 +145,6 @@ impl Promises {
         self.require(Promise::Best, best == expected || study.versions().is_erased(), || {
             format!("the best is {best:?}, not {expected:?}")
         });
-        let better = best.and_then(|best| self.ranking.better_on_the_same_sites(best));
-        self.require(Promise::Best, better.is_none(), || {
-            format!("the same sites prefer {better:?} to {best:?}")
-        });
         let listed =
             study.versions().iter().map(|it| (it.number, it.hash, study.versions().is_deleted(it.number)));
         let agree = listed.eq(self.versions.iter().map(|(&number, it)| (number, it.hash, it.is_deleted)));
@@ -177,7 +173,7 @@ impl Promises {
                 self.require(Promise::Chain, *round > self.last_round, seen);
                 self.last_round = *round;
             }
-            Event::Saved { version, hash, parent, sites, metrics, .. } => {
+            Event::Saved { version, hash, parent, sites, .. } => {
                 let follows = (*version, *parent) == (newest + 1, newest_hash) && *version > self.last_saved;
                 self.require(
                     Promise::Chain,
@@ -187,18 +183,23 @@ impl Promises {
                 self.last_saved = *version;
                 let made = Version { hash: *hash, era: era + 1, ..Version::default() };
                 self.versions.insert(*version, made);
-                self.ranking.note_training_round(newest, metrics, sites, study);
+                self.ranking.leave(newest);
+                self.ranking.given_up.clear();
             }
-            Event::Scored { version, sites, metrics, .. } => {
-                self.ranking.note_scoring_round(*version, metrics, sites, study)
+            Event::Scored { .. } => self.ranking.given_up.clear(),
+            Event::Voted { version, against, result } => {
+                self.require(Promise::Best, *against == self.rival(), seen);
+                self.ranking
+                    .note_vote(*version, *result, *version < newest, |it| !self.versions[&it].is_deleted);
             }
             Event::Restored { version, from_version, .. } => {
                 self.copy(*from_version, *version);
-                self.ranking.go_back(newest, *from_version, |version| self.versions[&version].is_deleted);
+                self.ranking.go_back(newest, *from_version, |it| !self.versions[&it].is_deleted);
                 self.course.is_finished &= !has_run_out;
             }
             Event::VersionsLost { after, version } => {
                 self.copy(*after, *version);
+                self.ranking.leave(*after);
                 self.course.lacks_a_waiver = false;
             }
             Event::Alliance(AllianceEvent::ClusterRestored) => self.course.lacks_a_waiver = true,
@@ -247,7 +248,11 @@ impl Promises {
     }
 
     fn best(&self) -> Option<u64> {
-        self.ranking.best()
+        self.ranking.best(|it| !self.versions[&it].is_deleted)
+    }
+
+    fn rival(&self) -> Option<u64> {
+        self.ranking.rival(|it| !self.versions[&it].is_deleted)
     }
 
     /// The promise that deleting this version would break.
@@ -258,10 +263,7 @@ impl Promises {
             || rule.versions.iter().any(|&named| step_of(named) == step_of(version));
         let reasons = [
             (Promise::KeepsWhatTheRuleKeeps, is_in_the_rule),
-            (
-                Promise::KeepsTheBest,
-                rule.last > 0 && [self.best(), self.ranking.best_as_shown()].contains(&Some(version)),
-            ),
+            (Promise::KeepsTheBest, rule.last > 0 && self.rival() == Some(version)),
             (
                 Promise::KeepsTheBest,
                 rule.last > 0 && rule.finished_at.is_none() && self.ranking.given_up.contains(&version),

@@ -39,6 +39,9 @@ impl Rig {
         let read = |row: wardround_proofs::Row| {
             let mut integers = vec![0; row.len];
             upload.read(&row, &mut integers).unwrap();
+            if let Some(ballot) = self.ballots.get(site).filter(|_| Some(row.index) == format.ballot_row()) {
+                integers.copy_from_slice(ballot);
+            }
             integers
         };
         (format.layout().rows().flat_map(read).collect(), upload.marks(&self.secrets(site).mark_key()))
@@ -58,7 +61,7 @@ impl Rig {
     pub fn prove(&self, site: usize, integers: &Integers) -> Result<Proven, ProveError> {
         let (format, rng) = (self.format(), &mut StdRng::seed_from_u64(site as u64));
         let class = integers[format.layout().values() as usize..].iter().position(|&count| count == 1);
-        let statement = format.statement(self.placement(site).own.member.dealing.body.weight);
+        let statement = format.statement_of(&name(site), self.placement(site).own.member.dealing.body.weight);
         Prover::prepare(&statement, rng).prove(&self.masks(site).seeds(), class, integers, rng)
     }
 

@@ -94,40 +94,6 @@ impl<'a> Draft<'a> {
         self.hides_all || (lacks_total && self.table.cells().all(|cell| cell.is_none()))
     }
 
-    /// A stand-in for a sum or a rate that is hidden for a count below the least cell, and the most by which it is off.
-    /// It puts that count half a record below the least cell, and so says only that the count is small.
-    /// It never flatters, so it stands for few misses if more is better, and otherwise for few hits.
-    pub fn bound(&self, rule: Disclosure, is_more_better: bool) -> Option<(Figure, f64)> {
-        let (total, most) = (self.tally.total?.value, f64::from(rule.least_cell) - 0.5);
-        let is_few = |count: f64| count > -0.5 && rule.is_few(count.round() as u64);
-        let has_few_hits = !is_more_better && is_whole(total) && is_few(total);
-        match (&self.tally.kind, self.tally.records) {
-            (MetricKind::Sum, _) => has_few_hits.then_some((Figure::Sum { value: most }, most)),
-            // With fewer records, a poor version has few misses too.
-            (MetricKind::Mean, Some(records)) if !rule.is_few(records / 2) => {
-                let share = most / records as f64;
-                let has_few_misses = |scale: &f64| {
-                    is_more_better && is_whole(total / scale) && is_few(records as f64 - total / scale)
-                };
-                let (value, error) = match [1.0, 100.0].into_iter().find(has_few_misses) {
-                    Some(scale) => (scale * (1.0 - share), scale * share),
-                    None if has_few_hits => (share, share),
-                    // A total of 300 may be 3 hits in percent, or 300 as a fraction. The latter has many unusual records,
-                    // or else few misses.
-                    None => {
-                        let has_few = is_whole(total / 100.0)
-                            && is_few(total / 100.0)
-                            && !is_few(records as f64 - total);
-                        let is_percent = !is_more_better && has_few && rule.is_few(self.tally.unusual.value);
-                        is_percent.then_some((100.0 * share, 100.0 * share))?
-                    }
-                };
-                Some((Figure::Mean { value, records }, error))
-            }
-            _ => None,
-        }
-    }
-
     pub fn figure(&self) -> Option<Figure> {
         let Tally { kind, records, total, variance, .. } = self.tally;
         let total = total.filter(|_| !self.hides_total).map(|total| total.value);
