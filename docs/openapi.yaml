@@ -842,6 +842,10 @@ components:
             site: {type: [string, "null"]}
             value: {type: [number, "null"]}
         patience_ran_out: {type: boolean}
+        missing_figures:
+          description: What a running study waits for in vain. Each item is `best` with its `metric` and the `rounds` in a row that had too few voters, or `target` with the `metrics` that the last round lacked.
+          type: array
+          items: {type: object}
         keep_rule_suspended: {type: boolean}
         backup:
           description: Only for operators and auditors. The times are null if no whole backup has been made, and if the latest lacks nothing. A backup with `lines_due` audit lines lacks nothing, and one with `urgent_lines` lacks only refusals and the course of open rounds.

@@ -252,3 +252,20 @@ def test_a_version_that_the_study_went_back_over_is_not_named_for_its_target(scr
     )
     scripted.operate("study restore back.json")
     assert scripted.status()["target_reached_by"] is None
+
+
+def test_a_running_study_names_the_figures_that_it_waits_for_in_vain(scripted):
+    scripted.open(f"{SMALL_STEPS}\nif task.version > 1: task.evaluate(loss=0.5123, records=100)")
+    scripted.play(2, best={"metric": "loss"}, target={"loss": 0.1})
+    missing = [{"best": {"metric": "loss", "rounds": 2}}, {"target": {"metrics": ["loss"]}}]
+    assert scripted.status()["missing_figures"] == missing
+    assert "missing  [best] needs `loss`" in scripted.attempt("status --kit operator").stdout
+    scripted.advance(1)
+    assert scripted.status()["missing_figures"] == []
+
+
+def test_so_does_a_trial(tmp_path, capsys):
+    silent = TRAINER.replace("task.evaluate(", "dict(").replace('open(f"began-{task.step}", "w").close()', "")
+    study = STUDY | {"rounds": 8, "best": {"metric": "loss"}, "settings": {"losses": [1] * 9}}
+    wardround.simulate([sys.executable, "-c", silent], study, dir=tmp_path)
+    assert "choice: [best] needs `loss`" in capsys.readouterr().out

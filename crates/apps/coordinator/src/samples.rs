@@ -99,6 +99,7 @@ fn client_json() -> Samples {
         .json::<Stage>("Stage")
         .json::<Sickness>("Sickness")
         .json::<Status>("Status")
+        .json::<wardround_protocol::MissingFigure>("MissingFigure")
         .json::<Health>("Health")
         .json::<Progress>("Progress")
         .json::<SiteStatus>("SiteStatus")

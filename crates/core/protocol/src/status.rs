@@ -79,6 +79,9 @@ pub struct Status {
     /// Whether the study has stopped training because that figure no longer improved.
     #[serde(default)]
     pub patience_ran_out: bool,
+    /// The figures that `[best]` and `[target]` wait for in vain, while the study runs.
+    #[serde(default)]
+    pub missing_figures: Vec<crate::MissingFigure>,
     /// Whether the root's rule for deleting versions waits to be given again, because the log may have lost a later one.
     #[serde(default)]
     pub keep_rule_suspended: bool,

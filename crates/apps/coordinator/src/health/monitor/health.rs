@@ -105,6 +105,7 @@ impl Monitor {
             target_reached_by: study.and_then(|study| study.target_reached_by()),
             best: study.and_then(Study::best),
             keep_rule_suspended: study.is_some_and(|study| study.versions().is_rule_suspended()),
+            missing_figures: study.map(Study::missing_figures).unwrap_or_default(),
             patience_ran_out: study.is_some_and(Study::has_patience_run_out),
             scoring: study.is_some_and(Study::is_scoring),
             metrics: study.and_then(|study| study.metrics().cloned()),

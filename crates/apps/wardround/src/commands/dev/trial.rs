@@ -218,6 +218,12 @@ impl Trial {
                             self.require_training(MOST_ABORTS)?;
                         }
                         (self.aborts, self.has_trainer_failed, self.unsendable) = (0, false, None);
+                        // The first model's scores often differ too little for an AUROC.
+                        if version == 2 {
+                            for figure in self.client.status().await?.missing_figures {
+                                eprintln!("{}: {figure}", self.study);
+                            }
+                        }
                     }
                     Event::Aborted { round, reason, .. } => {
                         would_expose = matches!(

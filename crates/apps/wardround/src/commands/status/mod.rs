@@ -172,6 +172,7 @@ fn describe(status: &Status) -> String {
     };
     let others = status.studies.iter().filter(|&name| status.study.as_ref() != Some(name));
     let others = Vec::from_iter(others.map(Name::as_str));
+    let missing = Vec::from_iter(status.missing_figures.iter().map(ToString::to_string));
     let rows = [
         ("study", Some(study)),
         ("now", status.study.is_some().then(|| activity(status))),
@@ -181,6 +182,7 @@ fn describe(status: &Status) -> String {
         ("model", quality(status)),
         ("metrics", named_metrics(status)),
         ("by site", own_figures(status)),
+        ("missing", (!missing.is_empty()).then(|| missing.join(". "))),
         ("best", status.best.as_ref().map(ToString::to_string)),
         ("privacy", status.privacy.as_ref().map(privacy)),
         ("clipping", status.encoding.describe_clipping()),
