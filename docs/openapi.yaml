@@ -891,6 +891,32 @@ components:
             uploading_ms: {$ref: "#/components/schemas/Count"}
             saving_ms: {$ref: "#/components/schemas/Count"}
             lost_ms: {$ref: "#/components/schemas/Count"}
+        teams:
+          description: The names in each team. It is empty before they have formed, and in a study that counts whoever delivers. A site is told its own team, and a reader none.
+          type: array
+          items: {type: array, items: {$ref: "#/components/schemas/Name"}}
+        team_status:
+          description: The teams' weights, and who waits for whom. It is null in a study that counts whoever delivers. A site is told only what concerns its own team.
+          oneOf:
+            - type: object
+              properties:
+                teams:
+                  type: object
+                  properties:
+                    list: {type: array, items: {type: object, additionalProperties: {$ref: "#/components/schemas/Count"}}}
+                    former_sites: {type: array, items: {$ref: "#/components/schemas/Name"}}
+                declared: {type: object, additionalProperties: {$ref: "#/components/schemas/Count"}}
+                missed_quorum_chance: {type: [number, "null"]}
+                notes:
+                  type: array
+                  items:
+                    type: object
+                    properties:
+                      cause: {enum: [awaited, awaited_for_sums, gone, idle, offline, late, needs_revision, absent, no_samples, resting, new_samples]}
+                      sites: {type: array, items: {$ref: "#/components/schemas/Name"}}
+                      mates: {type: array, items: {$ref: "#/components/schemas/Name"}}
+                      holds_study: {type: boolean}
+            - {type: "null"}
         site_wait:
           description: Set if the round under way cannot go on, or the next cannot start, until offline sites return. Only operators and auditors are told the sites.
           oneOf:

@@ -75,7 +75,7 @@ class Alliance(contextlib.ExitStack):
 
     def write_study(self, parameters: int = 100, **changes) -> None:
         wardround.save_model({"w": np.zeros(parameters, np.float32)}, self.folder / "first.safetensors")
-        study.write(self.folder, STUDY | changes)
+        study.write(self.folder, with_counting(STUDY | changes))
 
     def start_study(self, parameters: int = 1000, **changes) -> None:
         self.write_study(parameters, **changes)
@@ -134,6 +134,18 @@ class Alliance(contextlib.ExitStack):
             f"\n{name}, exit status {process.poll()}:\n{self.log(name)[-1500:]}"
             for name, process in self.processes.items()
         )
+
+
+def with_counting(keys: dict) -> dict:
+    """A study with sites to spare counts whoever delivers, unless it has named sums or says `teams=True`."""
+    keys = dict(keys)
+    has_teams = keys.pop("teams", keys["quorum"] >= keys["invite"] or "sums" in keys or "privacy" in keys)
+    risks = keys.get("accepted_risks", [])
+    return (
+        keys
+        if has_teams or "changing_sites" in risks
+        else keys | {"accepted_risks": [*risks, "changing_sites"]}
+    )
 
 
 def command(line: str) -> list[str]:

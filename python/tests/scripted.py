@@ -6,7 +6,7 @@ import numpy as np
 
 import study
 import wardround
-from alliance import SMALLEST_STUDY
+from alliance import SMALLEST_STUDY, with_counting
 from cluster import wait_for
 from mishaps import Mishaps
 
@@ -49,7 +49,7 @@ class Scripted(Mishaps):
         wardround.save_model(
             first or {"w": np.zeros(1000, np.float32)}, self.folder / SMALLEST_STUDY["model"]
         )
-        study.write(self.folder, SMALLEST_STUDY | everyone | changes)
+        study.write(self.folder, with_counting(SMALLEST_STUDY | everyone | changes))
         return self.attempt("study sign study.toml --root root --out charter.json").returncode == 0
 
     def launch(self) -> None:

@@ -48,7 +48,7 @@ pub struct Plan {
     pub has_sums: bool,
     /// Whether the study ends with a round that only scores its last version.
     pub scores_last: bool,
-    /// Whether the charter lets the sites in its named sums change.
+    /// Whether the study counts whoever delivers. Otherwise it counts whole teams.
     pub accepts_changing_sites: bool,
     /// Whether the operator amends, stops, goes back, backs up, archives, deletes and renews during the storm.
     pub is_operated: bool,
@@ -56,6 +56,8 @@ pub struct Plan {
     pub starts_restored: bool,
     /// Whether every trainer stands still in about a third of the steps, as under a learning rate of zero.
     pub has_steps_of_zeros: bool,
+    /// Whether a trainer now and then stands still by itself, for as long as the storm lasts.
+    pub has_idle_sites: bool,
     pub storm: Storm,
     /// The one fault of a scripted run, until it has struck.
     pub script: Option<Script>,
@@ -123,6 +125,8 @@ impl Plan {
     pub const FIRST_OPERATED_SEED: u64 = 2_000_000_000;
     /// These are operated too, so that steps of zeros meet going back.
     pub const FIRST_SEED_WITH_ZEROS: u64 = 3_000_000_000;
+    /// From here on, studies count whole teams. Every other hundred of these seeds, from the second on, is operated.
+    pub const FIRST_SEED_WITH_TEAMS: u64 = 4_000_000_000;
 
     pub fn draw(seed: u64) -> Self {
         let rng = &mut StdRng::seed_from_u64(!seed);
@@ -150,10 +154,11 @@ impl Plan {
             noise: None,
             has_sums: false,
             scores_last: Self::scores_last(seed),
-            accepts_changing_sites: false,
+            accepts_changing_sites: true,
             is_operated: false,
             starts_restored: false,
             has_steps_of_zeros: seed >= Self::FIRST_SEED_WITH_ZEROS,
+            has_idle_sites: false,
             storm: Storm::draw(rng),
             inclusion_hundredths: pick(rng, &[0, 50, 500]),
             time_box: TRAINING_MS,
@@ -186,7 +191,10 @@ impl Plan {
         };
         // A study takes its shortcuts only after its first version, so these seeds spend most of their storm on them.
         let plan = if seed >= FIRST_LONG_SEED { Self { versions: 8, ..plan } } else { plan };
-        let plan = if seed >= Self::FIRST_OPERATED_SEED { plan.operated() } else { plan };
+        let has_teams = seed >= Self::FIRST_SEED_WITH_TEAMS;
+        let is_operated = if has_teams { seed / 100 % 2 == 1 } else { seed >= Self::FIRST_OPERATED_SEED };
+        let plan = if is_operated { plan.operated() } else { plan };
+        let plan = if has_teams { plan.with_teams(rng) } else { plan };
         if Self::has_noise(seed) {
             plan.with_noise(rng)
         } else if Self::has_sums(seed) {
@@ -220,6 +228,23 @@ impl Plan {
     fn operated(self) -> Self {
         let starts_restored = (self.seed / 10).is_multiple_of(2);
         Self { is_operated: true, starts_restored, has_two_studies: false, ..self }.with_no_sick_node()
+    }
+
+    /// With one team, two or three. No membership ends, since the study could then need a revision.
+    fn with_teams(self, rng: &mut StdRng) -> Self {
+        let sites = pick(rng, &[4, 5, 6, 7, 9, 9]);
+        let quorum = rng.random_range(self.colluders + 2..=(2 * sites / 3).max(self.colluders + 2));
+        Self {
+            sites: sites as usize,
+            invite: rng.random_range(quorum..=2 * sites).min(sites),
+            quorum,
+            versions: self.versions.min(4),
+            membership_ends: None,
+            accepts_changing_sites: false,
+            // A sick node must cost no round, and an idle site does.
+            has_idle_sites: self.storm.sickness.is_none() && rng.random_bool(0.5),
+            ..self
+        }
     }
 
     /// Most such studies keep their sites.

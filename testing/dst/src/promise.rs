@@ -9,8 +9,10 @@ pub enum Promise {
     /// A version is its parent plus the weighted mean of exactly the logged sites' updates. In a study with noise, it also
     /// has each of those sites' noise.
     Mean,
-    /// A version's named sums are exactly those of its logged sites in its round. Those sites change only if the charter accepts that.
+    /// A version's named sums are exactly those of its logged sites in its round.
     Sums,
+    /// Every sealed set is made of whole teams, unless the charter accepts changing sites or has noise.
+    Teams,
     /// Each accepted upload is counted once or given up in the log, and sites are told only what the log says.
     Counting,
     /// A round that is sealed within its time box counts every invited site that has had no trouble of its own.

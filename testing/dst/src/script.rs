@@ -204,7 +204,7 @@ impl Script {
                     parameters: 6_000,
                     has_sums: true,
                     momentum: 0.0,
-                    accepts_changing_sites: false,
+                    accepts_changing_sites: true,
                     links,
                     storm,
                     ..plan

@@ -206,6 +206,8 @@ fn documents() -> Samples {
         Archived { from, before, location, by },
         DeletionAllowed { rule, by },
         Deleted { from, before },
+        TeamsFormed { teams, from_study },
+        TeamsOrdered { by },
         KeptOnNodes { version, by };
         except Event::Alliance(_)
     );

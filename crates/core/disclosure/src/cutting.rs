@@ -17,6 +17,16 @@ impl Rule {
         if teams.is_empty() { Err(Unfit::TooFew) } else { Ok(teams.into_iter().chain(scorers).collect()) }
     }
 
+    /// The first teams of a study that continues one with the `earlier` teams. Its other sites are latecomers.
+    pub fn continued_teams(&self, earlier: &Teams, present: &SiteWeights) -> Result<Teams, Unfit> {
+        let latecomers = Self { has_named_sums: false, ..self.clone() }.teams_of_latecomers(earlier, present);
+        let mut teams = earlier.with(latecomers);
+        if self.has_named_sums {
+            teams = Teams::from_iter([merged(teams.iter())]);
+        }
+        self.check(&teams).map(|()| teams)
+    }
+
     /// The teams that latecomers can form among themselves, beside the study's `teams`. One that joined a team would be the
     /// difference of two sums. So those that are too few, or too heavy for the rest, go on waiting.
     pub fn teams_of_latecomers(&self, teams: &Teams, present: &SiteWeights) -> Vec<Team> {

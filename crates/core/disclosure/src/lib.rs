@@ -7,16 +7,21 @@
 //!
 //! - [`Teams`] is a study's list of teams, and checks that a counted set is made of whole ones.
 //! - [`Rule`] says what a team must be under a charter. It cuts sites into teams, and mends teams for a revision.
+//! - [`Counting`] answers who can be counted, and [`Idleness`] deals with sites whose update is zero.
 //! - [`Turnout`] gives the price: the chance that too few teams are whole for the quorum.
 //!
 //! A study that accepts `changing_sites` or adds noise has *teams of one*: it has no `Rule`, and counts whoever delivers.
 
+mod counting;
 mod cutting;
+mod idleness;
 mod mending;
 mod rule;
 mod teams;
 mod turnout;
 
+pub use counting::{Counting, Mates};
+pub use idleness::{IdleSites, Idleness};
 pub use mending::{BadMending, Mended};
 pub use rule::{Form, LEAST_TEAM, Rule, Unfit};
 pub use teams::{NotWhole, SiteWeights, Team, Teams};

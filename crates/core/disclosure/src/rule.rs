@@ -78,17 +78,12 @@ impl Form {
         }
     }
 
-    /// The sizes of the teams that a round invites, if the `sites` have similar weights.
-    pub fn invited_sizes(self, sites: usize, invite: usize) -> Vec<usize> {
+    /// The sizes of the teams, smallest first, if the `sites` have similar weights.
+    pub fn sizes(self, sites: usize) -> Vec<usize> {
+        let size = |team| LEAST_TEAM + usize::from(team < sites % LEAST_TEAM);
         match self {
-            Self::TeamsOfOne => vec![1; sites.min(invite)],
-            Self::Threes if sites >= 2 * LEAST_TEAM => {
-                let size = |team| LEAST_TEAM + usize::from(team < sites % LEAST_TEAM);
-                let until_invited = |invited: &mut usize, size| {
-                    (std::mem::replace(invited, *invited + size) < invite).then_some(size)
-                };
-                (0..sites / LEAST_TEAM).rev().map(size).scan(0, until_invited).collect()
-            }
+            Self::TeamsOfOne => vec![1; sites],
+            Self::Threes if sites >= 2 * LEAST_TEAM => (0..sites / LEAST_TEAM).rev().map(size).collect(),
             Self::OneTeam | Self::Threes => vec![sites],
         }
     }

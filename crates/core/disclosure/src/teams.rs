@@ -27,7 +27,7 @@ pub struct Teams {
 }
 
 /// Why a set of sites may not be counted.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize)]
 pub enum NotWhole {
     #[error("{0} is counted, but has no team")]
     NoTeam(Name),
@@ -112,6 +112,11 @@ impl Teams {
             towards_quorum += team.towards_quorum();
         }
         Ok(towards_quorum)
+    }
+
+    /// Only the teams that pass the test.
+    pub fn keeping(&self, is_kept: impl Fn(&Team) -> bool) -> Self {
+        Self::new(self.iter().filter(|team| is_kept(team)).cloned().collect(), self.former_sites.clone())
     }
 
     /// These teams and some more.

@@ -11,10 +11,13 @@ pub struct Turnout {
 }
 
 impl Turnout {
-    /// The turnout of a round that invites teams of these sizes.
-    pub fn of(sizes: impl IntoIterator<Item = usize>, dropout: f64) -> Self {
+    /// The turnout of a round that invites teams of these sizes, until it has `invite` sites or more.
+    pub fn of(sizes: impl IntoIterator<Item = usize>, invite: usize, dropout: f64) -> Self {
         let mut chances = vec![1.0];
         for size in sizes {
+            if chances.len() > invite {
+                break;
+            }
             let is_whole = (1.0 - dropout).powf(size as f64);
             let mut next = vec![0.0; chances.len() + size];
             for (sites, chance) in chances.iter().enumerate() {

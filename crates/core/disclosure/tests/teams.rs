@@ -226,12 +226,12 @@ fn after_any_revisions_each_site_that_none_named_still_has_the_mates_that_hide_i
 
 #[test]
 fn the_chance_of_a_missed_quorum_follows_the_teams() {
-    let turnout = |form: Form, sites, invite| Turnout::of(form.invited_sizes(sites, invite), USUAL_DROPOUT);
+    let turnout = |form: Form, sites, invite| Turnout::of(form.sizes(sites), invite, USUAL_DROPOUT);
     let percent =
         |form, sites, invite, quorum| (100.0 * turnout(form, sites, invite).chance_below(quorum)).round();
     assert_eq!([percent(Form::TeamsOfOne, 5, 5, 4), percent(Form::OneTeam, 5, 5, 4)], [8.0, 41.0]);
     assert_eq!([6, 8, 10].map(|quorum| percent(Form::Threes, 12, 12, quorum)), [6.0, 30.0, 72.0]);
     assert_eq!(percent(Form::Threes, 400, 300, 200), 8.0);
     assert_eq!(turnout(Form::Threes, 12, 12).highest_quorum(0.1), 6);
-    assert_eq!(Form::Threes.invited_sizes(11, 7), [3, 4]);
+    assert_eq!((Form::Threes.sizes(11), turnout(Form::Threes, 11, 4).invited()), (vec![3, 4, 4], 7));
 }

@@ -60,6 +60,9 @@ fn why_aborted(reason: AbortReason) -> &'static str {
         AbortReason::Garbage => "its sum did not match what the sites had committed to",
         AbortReason::RejectedByValidation => "the validation command rejected its model",
         AbortReason::SiteShutOut => "one of its sites was revoked or convicted before its sum was opened",
+        AbortReason::SomeIdle => {
+            "some of its sites did not change the model, and so hid none of their mates; such sites withdraw from the next"
+        }
         AbortReason::TooFewMoved => {
             "too few sites changed the model, so its sum could have shown one site's update; have the other \
              trainers take at least one step, with a longer expected_training_s if they run out of time"
@@ -97,6 +100,7 @@ fn why_withdrawn(cause: WithdrawalCause) -> &'static str {
             "with an update of only a few distinct values, such as signs or a few steps of Adam; the site's log names \
              the tensor. Sign a study with blur = [\"*\"], or else with accepted_risks = [\"few_values\"]"
         }
+        WithdrawalCause::Idle => "because the trainer did not change the model",
         WithdrawalCause::NoSamples => "because the trainer declared no samples",
         WithdrawalCause::LocalTensorsMissing => "for want of its local tensors",
     }

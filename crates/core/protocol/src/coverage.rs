@@ -71,7 +71,7 @@ impl SiteWait {
     }
 }
 
-fn first_names(sites: &[Name]) -> String {
+pub(crate) fn first_names(sites: &[Name]) -> String {
     let names = Vec::from_iter(sites.iter().take(MOST_NAMES).map(Name::as_str)).join(", ");
     match sites.len().saturating_sub(MOST_NAMES) {
         0 => names,

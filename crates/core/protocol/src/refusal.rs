@@ -102,6 +102,8 @@ pub enum AbortReason {
     OneSiteOutweighs,
     /// The sites of a study with named sums differ on a tensor that one of them could send only as a copy.
     SitesDisagree,
+    /// Some sites did not change the model while others did, so the sum was one without them, and not over whole teams.
+    SomeIdle,
 }
 
 /// The body of every error response, as `application/problem+json`.

@@ -12,7 +12,7 @@ pub enum Risk {
     FewValues,
     /// Keeping the true weights even if one site outweighs the rest. The sum is then nearly that site's update.
     DominantSite,
-    /// Named sums over other sites than in the round before. Their difference can be one site's own numbers.
+    /// Teams of one: a round counts whoever delivers. The difference of two sums can then be one site's exact update.
     ChangingSites,
 }
 

@@ -2,7 +2,10 @@
 //!
 //! Each of them has a field `study`, which is the [digest of the study's charter](Charter::digest).
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
+use wardround_disclosure::{Counting, IdleSites, Teams};
 use wardround_identity::{Digest, Membership, Name, PublicKey, Signature, Signed, Statement};
 use wardround_plan::{Plan, Weights};
 use wardround_proofs::NoisePledge;
@@ -33,6 +36,10 @@ pub struct Invitation {
     pub base: Version,
     /// The round's quorum, which is at least the charter's least quorum.
     pub quorum: u32,
+    /// The invited teams, with the weights that their sites must deal. There are none in a study with teams of one.
+    pub teams: Arc<Teams>,
+    /// What a site does if its update is zero.
+    pub idle_sites: IdleSites,
     /// The round's time box, which is at least the charter's least training time.
     pub expected_training_ms: u64,
     /// How long after the box the round's deadline is, because it will wait for slow transfers. The charter limits it.
@@ -54,6 +61,10 @@ pub struct Invitation {
 }
 
 impl Invitation {
+    pub fn counting(&self) -> Counting<'_> {
+        Counting(self.charter.body.has_teams().then_some(&self.teams))
+    }
+
     /// How many saved rounds lie between the study's first model and `base`. A step that is repeated after a restore has
     /// the era of the first time, although its version is later.
     pub fn era(&self) -> u64 {
@@ -241,6 +252,8 @@ pub enum WithdrawalCause {
     NoSamples,
     /// The site lacks the local tensors that go with the version.
     LocalTensorsMissing,
+    /// The update was zero, so the site would have hidden none of its mates.
+    Idle,
 }
 
 impl WithdrawalCause {

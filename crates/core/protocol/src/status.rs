@@ -35,6 +35,11 @@ pub struct Status {
     pub invited: u32,
     pub accepted: u32,
     pub quorum: u32,
+    /// The names in each team. There are none before they have formed, or with teams of one.
+    #[serde(default)]
+    pub teams: Vec<Vec<Name>>,
+    /// Their weights, and who waits for whom. It is `None` with teams of one.
+    pub team_status: Option<crate::TeamStatus>,
     /// The charter's cap on a site's weight, and its limits on a site's update.
     pub max_samples: Option<u32>,
     pub limits: Option<UpdateLimits>,
@@ -140,6 +145,11 @@ impl Status {
                  back, or gives them up with `wardround enrol accept-loss`. Its agent's log names the file"
             )
         })
+    }
+
+    /// What to tell the operator, if the study cannot go on with its teams as they are.
+    pub fn team_wait(&self) -> Option<String> {
+        self.team_status.as_ref()?.wait()
     }
 
     /// What to tell the operator, if the study is paused at its target.

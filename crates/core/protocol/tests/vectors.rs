@@ -89,6 +89,8 @@ fn vectors() -> BTreeMap<&'static str, String> {
         quorum: 3,
         expected_training_ms: 600_000,
         trainer_settings: r#"{"steps":20}"#.into(),
+        teams: Default::default(),
+        idle_sites: Default::default(),
         contested_tensor: None,
         local_from: Vec::new(),
         returns: Vec::new(),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use wardround_identity::{Digest, PublicKey};
+use wardround_identity::{Digest, Name, PublicKey};
 use wardround_protocol::{Charter, Invitation};
 
 use super::Misbehaviour;
@@ -22,6 +22,9 @@ pub(super) fn check(round: u64, invitation: Invitation, root: &PublicKey) -> Res
     require(quorum.saturating_sub(colluders) >= 2, Misbehaviour::QuorumTooSmall { quorum, colluders })?;
     charter.check_privacy().map_err(Misbehaviour::UnsoundPrivacy)?;
     charter.check_shown_sites().map_err(Misbehaviour::UnsoundDisclosure)?;
+    if let Some(rule) = charter.team_rule() {
+        rule.check(&invitation.teams).map_err(Misbehaviour::UnsoundTeams)?;
+    }
     let may_score = charter.scores_last && charter.privacy.is_none();
     require(may_score || !invitation.is_scoring, Misbehaviour::UnsignedScoring)?;
     require(charter.names_origins(&invitation.local_from), Misbehaviour::UnsignedLocalTensors)?;
@@ -42,6 +45,15 @@ pub(super) fn check(round: u64, invitation: Invitation, root: &PublicKey) -> Res
 }
 
 impl Invited {
+    /// The weight with which a site that has so many samples joins. In a team it is the one that the team formed with.
+    pub fn weight_of(&self, site: &Name, samples: u64) -> Result<u32, Misbehaviour> {
+        let charter = self.charter();
+        let Some(teams) = self.invitation.counting().0 else { return Ok(charter.weight_at(site, samples)) };
+        let allowed = u32::from(!charter.may_only_score(site))..=charter.max_weight;
+        let weight = teams.weight_of(site).filter(|weight| allowed.contains(weight));
+        weight.ok_or_else(|| Misbehaviour::WeightAgainstTeam { site: site.clone() })
+    }
+
     pub fn invitation(&self) -> &Invitation {
         &self.invitation
     }

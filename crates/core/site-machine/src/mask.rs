@@ -54,6 +54,11 @@ pub enum MaskError {
     Update(#[from] UpdateError),
     #[error("`{}` cannot be sent: {error}", name.escape_debug())]
     Tensor { name: String, error: UpdateError },
+    #[error(
+        "the trainer did not change the model, while other sites did. Its zeros would hide none of the sites in its team, so \
+         the round goes without them all"
+    )]
+    Idle,
     #[error("the model that was trained on cannot be read: {0}")]
     Unreadable(#[from] io::Error),
 }
@@ -77,6 +82,7 @@ pub(super) enum Work {
         slot: MetricSlot,
         ballot: [i64; 2],
         mark_key: Zeroizing<[u8; 32]>,
+        must_move: bool,
     },
     Unrounded {
         update: Update,
@@ -163,7 +169,7 @@ impl MaskJob {
 impl Work {
     fn encode(self, format: &UploadFormat) -> Result<(Integers, Clipped), MaskError> {
         match self {
-            Self::Planned { mut update, reporter, slot, ballot, mark_key } => {
+            Self::Planned { mut update, reporter, slot, ballot, mark_key, must_move } => {
                 let metrics = metric_row(&slot.fill(&reporter.words(update.trained.evaluation.as_ref())));
                 let (encoding, contribution) = update.under(format);
                 let upload = encoding.encode(contribution);
@@ -174,6 +180,10 @@ impl Work {
                     }
                     error => error.into(),
                 })?;
+                // The nodes count the two lowest classes of size as idle.
+                if must_move && upload.class() <= 1 {
+                    return Err(MaskError::Idle);
+                }
                 let (marks, clipped, mut measured) =
                     (upload.marks(&mark_key), upload.clipped(), upload.into_measured());
                 let own = Arc::get_mut(&mut measured).expect("nothing shares it yet");
@@ -274,6 +284,7 @@ impl Masked {
                 WithdrawalCause::OutOfRange
             }
             MaskError::Update(_) | MaskError::Tensor { .. } => WithdrawalCause::WrongShape,
+            MaskError::Idle => WithdrawalCause::Idle,
             MaskError::Unreadable(_) => WithdrawalCause::TrainerFailed,
         })
     }

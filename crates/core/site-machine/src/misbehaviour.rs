@@ -24,6 +24,14 @@ pub enum Misbehaviour {
     UnsignedLocalTensors,
     #[error("the charter's terms for showing single hospitals' figures are unsound: {0}")]
     UnsoundDisclosure(wardround_protocol::BadShownSites),
+    #[error("its invitation has a team that would not hide its sites: {0}")]
+    UnsoundTeams(wardround_disclosure::Unfit),
+    #[error(
+        "its invitation gives {site} no team, or another weight than the site has dealt or the charter allows"
+    )]
+    WeightAgainstTeam { site: Name },
+    #[error("it sealed a set that is not made of whole teams: {0}")]
+    BrokenTeam(wardround_disclosure::NotWhole),
     #[error("the round's quorum of {quorum} is below the charter's least, {least}")]
     QuorumBelowCharter { quorum: u32, least: u32 },
     #[error("a quorum of {quorum} hides nobody from {colluders} colluding site(s)")]

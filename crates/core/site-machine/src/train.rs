@@ -52,7 +52,9 @@ impl TrainJob {
         // A site that only scores has declared one sample, and has no weight.
         let declared = u64::from(weight.max(1));
         let [least, most] = [0, u64::MAX].map(|end| if has_joined_with(end) { end } else { declared });
-        let samples = least..=most;
+        // A team's weights stay the same whatever its trainers declare.
+        let samples =
+            if invitation.charter.body.has_teams() { least.min(1)..=u64::MAX } else { least..=most };
         Ok(Task {
             study: invitation.charter.body.name.to_string(),
             version: invitation.base.number,

@@ -1,4 +1,4 @@
-//! A round that is sealed within its time box has left out no healthy site, whatever happened to the nodes.
+//! A round that is sealed within its time box has left out no team of healthy sites, whatever happened to the nodes.
 
 use wardround_identity::Name;
 use wardround_protocol::Event;
@@ -49,7 +49,7 @@ impl Watch {
         }
         for site in self.invited.iter().filter(|site| !counted.contains(site)) {
             ensure!(
-                !is_owed_the_box(env, site, round),
+                !super::teams::team_of(site, env).into_iter().all(|mate| is_owed_the_box(env, mate, round)),
                 "round {round} was sealed after {age} ms without {site}, which has had no trouble"
             );
         }

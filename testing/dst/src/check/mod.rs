@@ -21,6 +21,7 @@ mod progress;
 mod seal;
 mod shares;
 pub(crate) mod sums;
+mod teams;
 mod verdicts;
 mod write_ahead;
 
@@ -45,6 +46,7 @@ pub(crate) fn judge(env: &Env) -> Vec<Violation> {
     violations([
         (Promise::Mean, mean::check(env)),
         (Promise::Sums, sums::check(env)),
+        (Promise::Teams, teams::check(env)),
         (Promise::Counting, counting::check(env)),
         (Promise::Verdicts, verdicts::check(env)),
         (Promise::Chain, chain::check(env)),

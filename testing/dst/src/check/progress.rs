@@ -88,6 +88,9 @@ fn yet_to_send_again(env: &Env, number: u64) -> BTreeSet<&Name> {
             _ => {}
         }
     }
-    sites.retain(|site| !left_out.contains(site) && env.is_in_good_standing(site));
+    let has_lost_a_mate = |site| {
+        super::teams::team_of(site, env).into_iter().any(|mate| env.history.has_withdrawn(mate, number))
+    };
+    sites.retain(|site| !left_out.contains(site) && env.is_in_good_standing(site) && !has_lost_a_mate(site));
     sites
 }

@@ -16,6 +16,7 @@ mod trust;
 use std::collections::BTreeSet;
 
 use rand::RngExt;
+use wardround_identity::Name;
 use wardround_ledger::{Command, NodeId};
 use wardround_protocol::{Cursor, Operation, Stage, Steering};
 
@@ -302,7 +303,14 @@ impl Env {
         let mut lost = &aftermath.revoked | &[site].into();
         lost.extend(self.plan.membership_ends.map(|_| self.plan.sites - 1));
         lost.extend((0..self.plan.sites).filter(|&site| self.lie_of(site).is_some()));
-        let can_be_spared = lost.len() <= self.plan.sites - self.plan.quorum as usize;
+        let mut left = self.plan.sites - lost.len();
+        if !self.plan.accepts_changing_sites && self.plan.noise.is_none() {
+            // Each study has teams of its own, and a lost site takes its team with it.
+            let is_left = |site: &Name| self.cast.number_of(site).is_some_and(|site| !lost.contains(&site));
+            let study = self.log.study().filter(|_| !self.plan.has_two_studies);
+            left = study.map_or(0, |it| it.teams().whole(is_left).map(|team| team.size()).sum());
+        }
+        let can_be_spared = left >= self.plan.quorum as usize;
         if can_be_spared {
             aftermath.revoked.insert(site);
             aftermath.operations.push(Operation::Revoke(self.cast.hospitals[site].name.clone()));

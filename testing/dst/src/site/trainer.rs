@@ -40,7 +40,9 @@ impl Trainer for RandomTrainer {
             let size = if task.is_scoring { 1.0 } else { update_size(task.version, env) };
             let parameters = 0..task.model.layout().parameters();
             let mut update: Vec<_> = parameters.map(|_| env.rng.random_range(-size..size)).collect();
-            if env.plan.stands_still_at(task.version) {
+            if env.plan.stands_still_at(task.version)
+                || env.plan.has_idle_sites && env.is_stormy() && env.chance(0.1)
+            {
                 update.fill(0.0);
             }
             env.sites[self.site].trained.insert((self.study, task.round), update.clone());

@@ -111,8 +111,13 @@ fn every_field_of_the_site_events_is_refused_or_gives_noise_or_is_harmless() {
     // A signature covers every form of its body, and the changes to the signature show that the site checks it.
     // No recorded inquest has these two forms of a statement. Its other fields show that the site compares its digest.
     let forms = [".statement[].Public", ".statement[].Reported.further[]"];
-    let is_covered =
-        |field: &&str| field.contains(".body.") || forms.iter().any(|form| field.ends_with(form));
+    // No recorded study has an idle site, and no invitation has a former one. The digest of the invitation covers both.
+    let unused = [".Invited.idle_sites.Withdraw", ".Invited.teams.former_sites[]"];
+    let is_covered = |field: &&str| {
+        field.contains(".body.")
+            || forms.iter().any(|form| field.ends_with(form))
+            || unused.iter().any(|it| field.contains(it))
+    };
     let unseen: Vec<_> = survey.never_seen().into_iter().filter(|field| !is_covered(field)).collect();
     assert_eq!(unseen, [""; 0], "extend `Recording::of_honest_sites` until a site hears these");
 

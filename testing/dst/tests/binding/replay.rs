@@ -90,7 +90,12 @@ impl Recording {
         noised.hospitals.iter_mut().for_each(|site| site.sample = |_| 0);
         noised.flips = 1;
         noised.save(1);
-        [alliance, with_median, gone_back, heir, noised].into_iter().flat_map(Self::of).collect()
+
+        // Only a study with teams names them.
+        let mut in_teams = Alliance::in_teams(3, "invite = 3\nquorum = 3\n");
+        in_teams.flips = 1;
+        in_teams.save(1);
+        [alliance, with_median, gone_back, heir, noised, in_teams].into_iter().flat_map(Self::of).collect()
     }
 
     fn of(alliance: Alliance) -> Vec<Self> {

@@ -9,6 +9,7 @@ mod planted;
 mod scoring;
 mod scripted;
 mod sums;
+mod teams;
 
 use std::num::NonZero;
 use std::process::{Child, Command, Stdio};

@@ -33,6 +33,8 @@ pub struct Declared {
     pub precision: f64,
     pub optimizer: Optimizer,
     pub round_trip: RoundTrip,
+    /// Whether sites are counted in teams, as by default. Otherwise they are only if the quorum is all sites.
+    pub teams: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -175,6 +177,7 @@ impl Declared {
             max_abs_update: table.amount("max_abs_update")?.unwrap_or(1.0) as f32,
             max_samples: table.or("max_samples", 1_000_000)?,
             round_trip: table.or("round_trip_ms", RoundTrip::default())?,
+            teams: table.or("teams", false)?,
         })
     }
 }

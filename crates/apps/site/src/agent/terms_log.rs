@@ -30,6 +30,8 @@ fn settings(invitation: &Invitation) -> [(&'static str, String); 3] {
         round: _,
         charter: _,
         base: _,
+        teams: _,
+        idle_sites: _,
         contested_tensor: _,
         local_from: _,
         returns: _,

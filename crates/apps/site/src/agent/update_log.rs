@@ -8,7 +8,9 @@ use crate::machine::{Input, MaskError};
 pub fn report(result: &Input) {
     match result {
         Input::Masked(masked) => match masked.report() {
-            Err(why @ MaskError::Unreadable(_)) => warn!("withdrawing from the round: {why}"),
+            Err(why @ (MaskError::Unreadable(_) | MaskError::Idle)) => {
+                warn!("withdrawing from the round: {why}")
+            }
             // `wardround dev` recognizes this cause.
             Err(why) => warn!(cause = "Unencodable", "withdrawing from the round: {why}"),
             Ok(clipped) if clipped.is_outlier => warn!(

@@ -8,7 +8,7 @@ use wardround_model::{Disclosure, MetricTerms, TensorTerms, UpdateLimits};
 use wardround_plan::ClipNorm;
 use wardround_protocol::{Charter, Hyperparameters, LocalFrom, Members, Risk, RoundLimits, Series};
 
-use super::{choosing, privacy, sums};
+use super::{choosing, privacy, sums, teams};
 
 /// Every term of a charter, for a person who must decide whether to agree to it.
 pub fn describe(charter: &Charter) -> String {
@@ -54,6 +54,7 @@ pub fn describe(charter: &Charter) -> String {
     let least_training = humantime::format_duration(Duration::from_millis(*least_training_ms));
     let round_limits = round_limits.map(describe_round_limits).unwrap_or_default();
     let lopsided = if charter.forbids_lopsided_sums() { NO_LOPSIDED_SUM } else { "" };
+    let teams = teams::describe(charter);
     let blur = describe_blur(blur);
     let clipping = describe_clipping(*clip_norm, *colluders);
     let by_name = by_name.iter().map(|(pattern, limit)| format!("{} by {limit}", pattern.escape_debug()));
@@ -85,7 +86,8 @@ pub fn describe(charter: &Charter) -> String {
                  - The sum still shows weights that only one hospital moves. It would also show an update that has only a few distinct values, such as signs. \
                  The agent withdraws if it recognizes one, unless that risk is accepted below.{blur}\n\
                  - No sum is opened in which only one or two hospitals moved the model, or in which one could have nine tenths of the weight once another has taken off its own part.\n\
-                 - The study adds no noise, so this does not hold across rounds. A coordinator that lies can run two rounds on one model, with and without one hospital, and subtract the sums. \
+                 {teams}\n\
+                 - The study adds no noise, so a coordinator that lies can run two rounds on one model, with and without one hospital, and subtract the sums. \
                  That can give it the hospital's exact update, and an update can reveal patients' records. \
                  The agent cannot prevent this. It warns in its log whenever it uploads again for the same model.\n\
                  - A coordinator that lies can also send out a model that is crafted to reveal records. The agent cannot tell such a model from a true one.\n\
@@ -198,8 +200,9 @@ fn describe_risk(risk: Risk) -> &'static str {
              can then read nearly that hospital's whole update from a single one."
         }
         Risk::ChangingSites => {
-            "The named sums go on if a hospital drops out or joins. Anyone who reads the versions can then subtract two \
-             totals, and get nearly that hospital's own numbers. The results may then cover other hospitals in each round."
+            "A round counts whoever delivers, and not fixed teams. Whenever a hospital drops out, joins or is left out, the \
+             coordinator and every other hospital can subtract two sums, and get that hospital's exact update. An update can \
+             reveal patients' records. The same goes for its part of any named sums."
         }
         Risk::FewValues => {
             "The agent sends an update even if it has only a few distinct values, such as signs. Anyone who reads the \

@@ -4,4 +4,5 @@ pub mod charter;
 pub mod choosing;
 pub mod privacy;
 mod sums;
+pub mod teams;
 pub mod weight_cap;

@@ -12,9 +12,9 @@ pub fn describe(charter: &Charter) -> String {
         format!("- In every round, a hospital sends `{name}`: {} number(s) in the shape {shape:?}, each of size up to {limit:e}.\n", array.values())
     }));
     let sites = if charter.keeps_its_sites() {
-        "Two totals that differ in one hospital would give that hospital's own numbers. So every version counts the same \
-         hospitals as the first, and the study waits for one that is missing. Only the root can let it go on without a \
-         hospital, by naming it. A coordinator that lies can break this rule."
+        "Two totals that differ in one hospital would give that hospital's own numbers. So all hospitals are one team, \
+         and the study waits for one that is missing. Only the root can let it go on without a hospital that it has \
+         counted, by a revision. A coordinator that lies can break this rule."
     } else {
         "The hospitals in the totals may change from round to round, as the accepted risk above says."
     };

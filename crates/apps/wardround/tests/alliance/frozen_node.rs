@@ -27,7 +27,8 @@ async fn a_round_stays_open_for_a_site_whose_node_freezes_while_it_trains() {
     }
     // With a time box of ten minutes, a poll is held for 20 s.
     let terms = office.read("study.toml").replace("training_s = 1", "training_s = 600");
-    office.write("study.toml", terms.replace("quorum = 4", "quorum = 3"));
+    office
+        .write("study.toml", terms.replace("quorum = 4", "quorum = 3\naccepted_risks = ['changing_sites']"));
     cluster.start_study().await;
     office.run("approve charter.json --kit slow").await;
     let may_finish = Arc::new(Notify::new());

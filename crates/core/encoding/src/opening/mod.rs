@@ -67,6 +67,18 @@ impl Encoding {
         weights: &[u32],
         colluders: u32,
     ) -> Review<'_> {
+        self.review_with_resting(forecast, reports, weights, colluders, 0)
+    }
+
+    /// The same if so many of the sites are known to be idle, and the caller has checked that the others hide each other.
+    pub fn review_with_resting(
+        &self,
+        forecast: &Forecast,
+        reports: &[i64],
+        weights: &[u32],
+        colluders: u32,
+        resting: usize,
+    ) -> Review<'_> {
         assert_eq!(forecast.plan.tensors, self.plan.tensors, "the forecast is not that of this round");
         let tolerated = self.terms.clip_norm.outliers(colluders);
         let Some(histogram) = Histogram::read(reports, weights.len(), tolerated) else {
@@ -80,7 +92,8 @@ impl Encoding {
             Opening { encoding: self, forecast: forecast.clone(), histogram, counted, likely_fall };
         if let Some(repeat) = opening.repeat_for_clipping() {
             Review::Repeat(repeat)
-        } else if let Some(exposure) = self.exposure(&trainers, opening.histogram.movers() as usize) {
+        } else if let Some(exposure) = self.exposure(&trainers, opening.histogram.movers() as usize, resting)
+        {
             Review::KeepClosed(exposure)
         } else if let Some(next) = opening.with_first_bound() {
             Review::Repeat(Repeat { cause: RepeatCause::NoBound, next })
@@ -92,7 +105,7 @@ impl Encoding {
         }
     }
 
-    fn exposure(&self, weights: &[u32], movers: usize) -> Option<Exposure> {
+    fn exposure(&self, weights: &[u32], movers: usize, resting: usize) -> Option<Exposure> {
         let mut weights =
             if self.terms.allows_dominant_site { vec![1; weights.len()] } else { weights.to_vec() };
         // A lower cap helps any three sites, and no fewer.
@@ -102,8 +115,8 @@ impl Encoding {
         if is_lopsided(weights.iter().copied()) {
             return Some(exposure(weights.len()));
         }
-        // Without tensors no update can show, whatever the size reports say.
-        if self.terms.tensors.is_empty() {
+        // Without tensors no update can show, whatever the size reports say. Nor can one if the idle sites are known.
+        if self.terms.tensors.is_empty() || movers + resting == weights.len() {
             return None;
         }
         // A sum of zeros shows nothing.

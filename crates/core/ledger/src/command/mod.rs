@@ -252,6 +252,8 @@ pub enum Decision {
         /// How many of the counted sites that have a weight did not move.
         idle_sites: u32,
     },
+    /// Before a round: these sites are there with these weights, and are to get teams as far as the rule lets them.
+    FormTeams(wardround_disclosure::SiteWeights),
 }
 
 /// What a round has made, once `storing_nodes` have it on disk. Only [`Approved::version`](crate::Approved::version) makes

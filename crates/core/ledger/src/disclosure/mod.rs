@@ -4,3 +4,4 @@ pub(crate) mod combined_figures;
 pub(crate) mod opened_sums;
 pub(crate) mod runs;
 pub(crate) mod shown_figures;
+pub(crate) mod teams;

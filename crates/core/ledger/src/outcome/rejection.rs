@@ -157,4 +157,12 @@ pub enum Rejection {
          has their number as its `quorum`. Or sign a study with accepted_risks = [\"same_model\"]"
     )]
     SameSums(Name),
+    #[error("this study counts whoever delivers, so it has no teams to form")]
+    NoTeams,
+    #[error(
+        "this study continues {earlier}, so it must keep that study's teams and weights, but {why}. Sign it with the terms \
+         of {earlier}, and change them later with `wardround study sign --revises`. Or sign it with accepted_risks = \
+         [\"same_model\"], which forms new teams and can show most hospitals' updates"
+    )]
+    UnfitTeams { earlier: Name, why: String },
 }

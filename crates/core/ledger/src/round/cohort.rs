@@ -78,10 +78,14 @@ impl Round {
             .flat_map(|intake| intake.accepted.keys().map(|site| intake.dealt.weight_of(site)))
     }
 
-    /// The dealers that have not withdrawn. There are none once the set-up has ended.
+    /// The dealers that have not withdrawn, and whose mates are such dealers too. There are none once the set-up has ended.
     fn staying_dealers(&self) -> impl Iterator<Item = &Member> {
         let setup = if let Phase::Setup(setup) = &self.phase { Some(setup) } else { None };
-        setup.into_iter().flat_map(Setup::dealers).filter(|member| !self.withdrawn.contains(member.site()))
+        let dealers = move || setup.into_iter().flat_map(Setup::dealers);
+        let whole = self
+            .counting()
+            .whole_among(dealers().map(Member::site).filter(|it| !self.withdrawn.contains(*it)));
+        dealers().filter(move |member| whole.contains(member.site()))
     }
 
     pub(crate) fn form_cohort(
@@ -93,9 +97,9 @@ impl Round {
         let quorum = self.quorum();
         let Phase::Setup(setup) = &self.phase else { return Outcome::NoOp };
         let Some(holders) = setup.holders().cloned() else { return Outcome::NoOp };
-        // A dealer that has withdrawn already would only cost the recovery of its masks.
+        // A dealer that cannot be counted would only cost the recovery of its masks.
         let members: Vec<_> = self.staying_dealers().cloned().collect();
-        if members.len() < quorum {
+        if self.counting().count(members.iter().map(Member::site)) < quorum {
             return Outcome::NoOp;
         }
         let dealt = Dealt::new(Cohort::arrange(members), holders, setup, &self.invitation, terms, authority);

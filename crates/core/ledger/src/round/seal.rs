@@ -31,18 +31,25 @@ pub(crate) struct Sealed {
 }
 
 impl Round {
-    /// Whether the uploads accepted so far may be sealed, or else the reason to give if no more come.
-    pub(crate) fn may_seal(&self) -> Result<(), AbortReason> {
+    /// Whether the whole teams among the accepted uploads could be sealed, or else the reason to give if no more come.
+    pub(crate) fn has_enough_to_seal(&self) -> Result<(), AbortReason> {
         let short_by = if is_planted(Bug::SealedBelowQuorum) { 2 } else { 0 };
-        let enough = self.intake().filter(|intake| intake.accepted.len() + short_by >= self.quorum());
-        let Intake { accepted, .. } = enough.ok_or(AbortReason::TooFewUploads)?;
-        if !self.window_rule_holds(|site| accepted.contains_key(site)) {
+        if self.counting().count(self.accepted_sites()) + short_by < self.quorum() {
+            return Err(AbortReason::TooFewUploads);
+        }
+        let whole = self.whole_teams();
+        if !self.window_rule_holds(|site| whole.contains(site)) {
             return Err(AbortReason::WindowRule);
         }
-        if self.needs_lower_cap(self.accepted_weights()) {
+        if self.needs_lower_cap(whole.iter().filter_map(|site| self.weight_of(site))) {
             return Err(AbortReason::OneSiteOutweighs);
         }
         Ok(())
+    }
+
+    /// The rule for every sum that a study opens: a quorum of whole teams, and no other site.
+    fn may_seal(&self) -> bool {
+        self.has_enough_to_seal().is_ok() && self.whole_teams().len() == self.accepted()
     }
 
     pub(crate) fn window_rule_holds(&self, is_counted: impl Fn(&Name) -> bool) -> bool {
@@ -54,7 +61,7 @@ impl Round {
     }
 
     pub(crate) fn close(&mut self) -> Outcome {
-        let may_seal = self.may_seal().is_ok();
+        let may_seal = self.may_seal();
         let Some(intake) = self.intake_mut().filter(|intake| may_seal && !intake.closed) else {
             return Outcome::NoOp;
         };
@@ -81,7 +88,7 @@ impl Round {
     /// Seals a round that [is ready](Self::is_ready_to_seal). If a change of the roster has made its set unfit
     /// meanwhile, it takes uploads again.
     pub(crate) fn seal(&mut self, authority: &Authority, audit: &mut Audit) {
-        let may_seal = self.may_seal().is_ok();
+        let may_seal = self.may_seal();
         self.advance(|phase| match phase {
             Phase::Upload(intake) if !may_seal => Phase::Upload(intake.reopened()),
             Phase::Upload(intake) => {

@@ -1,6 +1,7 @@
 //! When a round that has its quorum stops taking uploads.
 //!
-//! A site is *at work* if it is online and still owes its update. The rules are:
+//! A site is *at work* if it is online and still owes its update. A team is counted whole, so the rules see it as one site,
+//! which has all its records and is as far as its slowest member. They are:
 //!
 //! 1. The round closes as soon as no site is at work, or at once if the study's `inclusion` is 0.
 //! 2. Otherwise it stays open until its deadline, and for a short grace after that. The deadline is the end of the time

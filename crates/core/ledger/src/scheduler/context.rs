@@ -95,11 +95,9 @@ impl<'a> SchedulerContext<'a> {
         self.alarm.has_reached(self.pace.quiet(), span)
     }
 
-    /// The most of these sites that a round may invite, if they are a quorum. Earlier sites are preferred.
-    pub fn allowed_set(&self, sites: impl IntoIterator<Item = &'a Name>) -> Option<BTreeSet<&'a Name>> {
-        let settings = self.study.settings();
-        let set = BTreeSet::from_iter(sites.into_iter().take(settings.invite as usize));
-        (set.len() >= settings.quorum as usize).then_some(set)
+    /// Whether the whole teams among these sites make a quorum for a new round.
+    pub fn make_a_quorum(&self, sites: impl IntoIterator<Item = &'a Name>) -> bool {
+        self.study.counting().count(sites) >= self.study.settings().quorum as usize
     }
 
     /// Whether nothing has arrived for so long that the sites which the round needs are taken to be gone.

@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use wardround_disclosure::Mates;
+use wardround_identity::Name;
 use wardround_protocol::Work;
 
 use super::closing::{AtWork, ClosingRule, Tally};
@@ -86,24 +88,42 @@ impl ClosingRule {
     }
 }
 
-impl SchedulerContext<'_> {
+impl<'a> SchedulerContext<'a> {
     /// The deadline that the sites' reports call for, if the study's is too far from it.
     ///
     /// Nobody knows yet whom the next round invites. Invitations go by turns, so all online sites stand in for those.
     pub(super) fn better_deadline(&self) -> Option<Deadline> {
         let (study, times) = (self.study, (self.liveness.times)());
         let online = study.sites_in_good_standing(self.roster, self.liveness.wall_clock);
-        let online = Vec::from_iter(online.filter(|(_, site)| (self.liveness.online)(site.number)));
+        let online = online.filter(|(_, site)| (self.liveness.online)(site.number)).map(|(name, _)| name);
+        let teams = study.counting().teams_among(online);
+        let number = |site: &Name| self.roster.get(site).map(|site| site.number);
+        // A team is as slow as its slowest site.
+        let slowest = |team: &Mates| {
+            let transfers =
+                team.sites.iter().filter_map(|site| Some(times.get(&number(site)?)?.transfers_ms));
+            Duration::from_millis(transfers.max().unwrap_or(0).into())
+        };
+        let with_transfers =
+            |team: &'_ Mates<'a>| team.sites.clone().into_iter().zip(std::iter::repeat(slowest(team)));
+        let online = Vec::from_iter(teams.iter().flat_map(with_transfers));
         // A leader that has just started has heard too little to overrule the last one.
         if times.is_empty() || online.len() < study.settings().quorum as usize {
             return None;
         }
-        let weight = |site: u32| self.liveness.weights.get(site as usize).copied().flatten().unwrap_or(1);
-        let cap = study.charter.body.max_weight;
-        let total: u64 = online.iter().map(|(_, site)| u64::from(weight(site.number).min(cap))).sum();
-        let links = online.iter().map(|(name, site)| SiteLink {
-            records: self.awaited_records(name, weight(site.number).min(cap), total / online.len() as u64),
-            transfers: Duration::from_millis(times.get(&site.number).map_or(0, |it| it.transfers_ms.into())),
+        let declared = |site: &Name| *self.liveness.weights.get(number(site)? as usize)?;
+        let weight = |site: &Name| {
+            study
+                .teams()
+                .weight_of(site)
+                .or_else(|| declared(site))
+                .unwrap_or(1)
+                .min(study.charter.body.max_weight)
+        };
+        let total: u64 = online.iter().map(|(site, _)| u64::from(weight(site))).sum();
+        let links = online.iter().map(|&(site, transfers)| SiteLink {
+            records: self.awaited_records(site, weight(site), total / online.len() as u64),
+            transfers,
         });
         let spare = (study.settings().invite as usize).min(online.len()) - study.settings().quorum as usize;
         let spare = spare * online.len() / (study.settings().invite as usize).min(online.len());

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use wardround_protocol::{AbortReason, Progress};
+use wardround_protocol::AbortReason;
 
 use super::context::SchedulerContext;
 use crate::Round;
@@ -25,9 +25,9 @@ impl SchedulerContext<'_> {
     /// Whether the sites that are online could still end the present stage, and have time left for it. They get that time
     /// only if a new round would need some of them too.
     pub(super) fn awaits_busy_sites(&self, round: &Round) -> bool {
-        let Progress { arrived, needed, awaited, .. } = round.progress();
+        let awaited = round.progress().awaited;
         let online = Vec::from_iter(awaited.iter().filter(|site| self.presence(round, site) == Some(true)));
-        arrived as usize + online.len() >= needed as usize
+        round.lacking(&online, &[]) == 0
             && !self.has_been_quiet_for(self.waits.busy_sites)
             && !self.could_go_on_without(&online)
     }
@@ -46,7 +46,7 @@ impl SchedulerContext<'_> {
     /// Whether too few sites are online for a new round to start.
     fn is_in_an_outage(&self, round: &Round) -> bool {
         let sites = self.study.sites_in_good_standing(self.roster, self.liveness.wall_clock);
-        sites.filter(|(_, site)| (self.liveness.online)(site.number)).count()
-            < round.quorum().min(self.study.next_quorum())
+        let online = sites.filter(|(_, site)| (self.liveness.online)(site.number)).map(|(name, _)| name);
+        self.study.counting().count(online) < round.quorum().min(self.study.next_quorum())
     }
 }

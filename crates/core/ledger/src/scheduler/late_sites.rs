@@ -4,7 +4,7 @@
 //! Only if the study cannot do without them do they get longer in the next attempt. `docs/scheduling.md` has the rules.
 
 use wardround_identity::Name;
-use wardround_protocol::Standing;
+use wardround_protocol::{Standing, Work};
 
 use super::closing::{AtWork, LONGEST_STRETCH};
 use super::context::SchedulerContext;
@@ -54,7 +54,7 @@ impl SchedulerContext<'_> {
         let has_node_failed =
             self.liveness.since_node_failure.is_some_and(|since| since < age + self.waits.node_failure);
         let is_first_chance = late.iter().all(|site| self.study.rounds().attempts().overruns(site) == 0);
-        let has_quorum = intake.accepted.len() >= round.quorum();
+        let has_quorum = round.has_quorum_of_uploads();
         (has_quorum || late.len() < intake.accepted.len())
             && !has_node_failed
             && self.alarm.has_reached(self.pace.round_age(), self.waits.site_failover)
@@ -68,11 +68,13 @@ impl SchedulerContext<'_> {
             }
     }
 
-    /// The site as the closing rule is to see it.
-    pub(super) fn as_awaited(&self, intake: &Intake, site: &Name) -> AtWork {
-        let (at_work, average) =
-            (self.at_work(intake, site), intake.records() / intake.accepted.len().max(1) as u64);
-        AtWork { records: self.awaited_records(site, at_work.records, average), ..at_work }
+    /// A team as the closing rule is to see it: with all its records, and as far as the slowest of its `owing` sites.
+    pub(super) fn as_awaited(&self, owing: &[&Name], records: u64, average: u64) -> AtWork {
+        let records = records.try_into().unwrap_or(u32::MAX);
+        AtWork {
+            records: owing.iter().map(|site| self.awaited_records(site, records, average)).min().unwrap_or(0),
+            work: owing.iter().map(|site| self.work_of(site)).min().unwrap_or(Work::Idle),
+        }
     }
 
     /// A site that was awaited in vain counts for no more than an average site.
@@ -82,7 +84,7 @@ impl SchedulerContext<'_> {
     pub(super) fn awaited_records(&self, site: &Name, records: u32, average: u64) -> u32 {
         let missed = self.study.participation(site).left_out_in_a_row;
         let has_its_chance = missed.is_power_of_two() || missed.is_multiple_of(MOST_VERSIONS_BETWEEN_CHANCES);
-        if has_its_chance { records } else { records.min(average as u32) }
+        if has_its_chance { records } else { records.min(average.try_into().unwrap_or(u32::MAX)) }
     }
 
     /// Whether other online sites, which have let no round on this version down, could make a new round.
@@ -99,6 +101,6 @@ impl SchedulerContext<'_> {
                     && (self.study.rounds().attempts().misses(name) == 0 || is_forgiven(name))
                     && !late.contains(name)
             });
-        self.allowed_set(others.map(|(name, ..)| name)).is_some()
+        self.make_a_quorum(others.map(|(name, ..)| name))
     }
 }

@@ -5,7 +5,7 @@
 //! [`Handover`]. None runs during an election or while the log is stalled, and none runs out before the sites have had
 //! the time to find the new leader.
 //!
-//! - `invite` chooses each round's sites.
+//! - `forming` says when teams form, and `invite` chooses each round's teams.
 //! - `waits` is the table of how long to wait for what.
 //! - `start`, `setup` and `uploads` say which wait applies, in the order of a round.
 //! - `closing` has the rules by which a round with a quorum stops taking uploads.
@@ -17,6 +17,7 @@ mod alarm;
 mod closing;
 mod context;
 mod deadline;
+mod forming;
 mod giving_up;
 mod invite;
 mod late_sites;

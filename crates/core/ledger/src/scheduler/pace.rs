@@ -54,6 +54,8 @@ pub struct Handover {
     quiet: Duration,
     busy_for: Duration,
     wanted_for: Duration,
+    /// The most sites that have been online between two rounds, and for how long.
+    most_online: (usize, Duration),
     held_up: Option<(Holdup, Duration)>,
     stood_still: Duration,
     outages: Duration,
@@ -97,6 +99,7 @@ impl Pace {
             quiet: self.quiet(),
             busy_for: self.busy_for(),
             wanted_for: self.wanted_for(),
+            most_online: (self.most_online.0, self.now - self.most_online.1),
             held_up: held_up.into_iter().chain(self.held_up_before).max_by_key(|(_, span)| *span),
             stood_still: self.stood_still,
             outages: self.outages,
@@ -120,6 +123,11 @@ impl Pace {
             return;
         }
         self.last_paused = self.last_paused.max(START.saturating_sub(earlier.wanted_for));
+        if let (online @ 1.., span) = earlier.most_online
+            && online >= self.most_online.0
+        {
+            self.most_online = (online, START.saturating_sub(span));
+        }
         // This leader may have stood still for an outage whose limit the earlier ones had used up.
         let stood_still = self.stood_still.saturating_add(earlier.stood_still);
         let excess = stood_still.saturating_sub(longest_outage).min(self.stood_still);

@@ -36,7 +36,7 @@ impl SchedulerContext<'_> {
     pub(super) fn gather_keys(&self, round: &Round) -> Option<Decision> {
         let answers = self.answers(round, |site| round.answered.contains(site));
         if answers.done < round.quorum() {
-            return self.give_up(round, &answers, AbortReason::TooFewKeys);
+            return self.give_up(round, AbortReason::TooFewKeys);
         }
         // Each further holder lets the round survive more dropouts. Once the committee is full, later keys only spread
         // it over more regions. A site that misses the committee can still deal.
@@ -50,10 +50,11 @@ impl SchedulerContext<'_> {
 
     pub(super) fn gather_deals(&self, round: &Round) -> Option<Decision> {
         let answers = self.answers(round, |site| round.has_dealt(site));
-        if answers.done < round.quorum() {
+        let is_dealer = |site: &&Name| round.has_dealt(site) && self.presence(round, site).is_some();
+        if round.counting().count(round.invited.iter().filter(is_dealer)) < round.quorum() {
             let awaits_noise = answers.done + answers.under_way >= round.quorum()
                 && !self.is_round_as_old_as(self.waits.first_noise);
-            return self.give_up(round, &answers, AbortReason::TooFewDeals).filter(|_| !awaits_noise);
+            return self.give_up(round, AbortReason::TooFewDeals).filter(|_| !awaits_noise);
         }
         // A missing site may balance the heaviest, so it is awaited as one that the quorum needs.
         if round.has_lopsided_dealers() {
@@ -97,8 +98,9 @@ impl SchedulerContext<'_> {
         *next_round == round.number() && missing > 0 && !self.is_round_as_old_as(wait)
     }
 
-    fn give_up(&self, round: &Round, answers: &Answers, reason: AbortReason) -> Option<Decision> {
-        let possible = answers.done + answers.under_way + answers.unheard + answers.offline;
+    fn give_up(&self, round: &Round, reason: AbortReason) -> Option<Decision> {
+        let possible =
+            round.counting().count(round.invited.iter().filter(|site| self.presence(round, site).is_some()));
         (possible < round.quorum() || self.has_timed_out() && !self.awaits_busy_sites(round))
             .then_some(Decision::Abort(reason))
     }

@@ -1,6 +1,7 @@
 //! All the studies that a cluster has started, and how far each has got.
 
 pub(crate) mod comparisons;
+mod continued;
 pub(crate) mod figures_apart;
 pub(crate) mod kept_apart;
 mod local_from;

@@ -34,6 +34,12 @@ impl Study {
         let clipping = (!is_scoring).then_some(Clipping { is_fixed, ..context.plan.clipping });
         let trainers = round.accepted_weights().filter(|&weight| weight > 0).count();
         let is_zero = !is_scoring && self.charter.body.trains() && idle_sites as usize >= trainers;
+        if !is_scoring && self.charter.body.trains() && self.charter.body.has_teams() {
+            if !round.invitation().idle_sites.allows_sum(idle_sites as usize, trainers) {
+                return self.abort(self.rounds.last(), AbortReason::SomeIdle, shared);
+            }
+            self.teams.idleness.note_opened(idle_sites as usize, trainers);
+        }
         round.open();
         self.opened_sums.note_opened(numbers(&sites, shared.roster), clipping, is_zero);
         self.calibration.go_on_with(held);

@@ -43,6 +43,7 @@ impl Study {
             Steering::Resume => self.resume(by, shared.audit),
             Steering::SpotCheck => return Err(Rejection::NoSpotChecks),
             Steering::AbortRound { round } => _ = self.abort(round, AbortReason::Operator, shared),
+            Steering::FormTeams => self.order_teams(by, shared.audit)?,
             Steering::KeepOnNodes { version } => self.versions.keep_on_nodes(version, by, shared.audit)?,
             Steering::Stop => self.stop(by, shared),
             Steering::StopAfterRound => self.stop_after_round(by, shared),

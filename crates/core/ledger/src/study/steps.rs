@@ -1,7 +1,9 @@
 //! How a study's rounds begin, go on and end.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
+use wardround_disclosure::IdleSites;
 use wardround_identity::{Digest, Name};
 use wardround_model::{Metrics, Vote};
 use wardround_plan::RepeatCause;
@@ -73,6 +75,7 @@ impl Study {
             Some(round) if round.number() == number => self.decide_in_round(number, decision, shared),
             None if number == self.rounds.last() + 1 => match decision {
                 Decision::Invite(sites) => self.invite(number, sites, shared),
+                Decision::FormTeams(present) => self.form_teams(present, shared),
                 Decision::FormCommittee
                 | Decision::FormCohort
                 | Decision::SetDeadline(..)
@@ -142,7 +145,7 @@ impl Study {
     fn decide_in_round(&mut self, number: u64, decision: Decision, shared: &mut Shared) -> Outcome {
         let Some(round) = self.rounds.open_mut() else { return Outcome::NoOp };
         match decision {
-            Decision::Invite(_) => Outcome::NoOp,
+            Decision::Invite(_) | Decision::FormTeams(_) => Outcome::NoOp,
             Decision::FormCommittee => round.form_committee(),
             Decision::FormCohort => self.form_cohort(shared),
             Decision::SetDeadline(deadline) => {
@@ -197,27 +200,33 @@ impl Study {
             return Outcome::NoOp;
         }
         let proposed = BTreeSet::from_iter(sites);
-        let sites: BTreeSet<_> = (self.standings(roster, audit.at))
+        let allowed = (self.standings(roster, audit.at))
             .filter(|(name, _, standing)| standing.may_be_invited() && proposed.contains(*name))
-            .map(|(name, ..)| name.clone())
-            .collect();
-        if sites.len() < self.settings().quorum as usize {
+            .map(|(name, ..)| name);
+        let sites = BTreeSet::from_iter(self.counting().whole_among(allowed).into_iter().cloned());
+        if self.counting().count(&sites) < self.settings().quorum as usize {
             return Outcome::NoOp;
         }
-        let invitation = self.invitation(number);
+        let invitation = self.invitation(number, &sites);
         self.calibration.prepare_round(invitation.is_scoring);
         self.suspicions.inquests_mut().suspend(invitation.base.step(), audit);
         self.rounds.begin(invitation, sites, audit);
         Outcome::Done
     }
 
-    fn invitation(&self, round: u64) -> Invitation {
+    fn invitation(&self, round: u64, sites: &BTreeSet<Name>) -> Invitation {
         let time_box = self.course.time_box();
         Invitation {
             round,
             charter: self.charter.clone(),
             base: self.newest(),
             quorum: self.settings().quorum,
+            teams: Arc::new(self.teams().whole(|site| sites.contains(site)).cloned().collect()),
+            idle_sites: if self.is_scoring() {
+                IdleSites::SendZeros
+            } else {
+                self.teams.idleness.instruction()
+            },
             expected_training_ms: self.settings().expected_training_ms,
             extension_ms: self
                 .rounds
@@ -264,7 +273,9 @@ impl Study {
         let sites = self.round().and_then(Round::unmaskable_sites);
         let Some(sites) = sites.filter(|_| follows) else { return Outcome::NoOp };
         let Some(kept) = shared.nodes.on_majority(&new.storing_nodes) else { return Outcome::NotKept };
-        self.rounds.end_with_version(&sites, &new, shared);
+        if let Some(ended) = self.rounds.end_with_version(&sites, &new, shared) {
+            self.note_idle_sites(&ended, None);
+        }
         let audit = &mut *shared.audit;
         audit.record(Event::Saved {
             round: self.rounds.last(),
@@ -337,6 +348,7 @@ impl Study {
         if ended.accepted() > 0 && !ended.invitation().is_scoring {
             self.opened_sums.note_trained_on();
         }
+        self.note_idle_sites(&ended, Some(reason));
         shared.audit.record(Event::Aborted { round, reason });
         if reason == AbortReason::RejectedByValidation
             && let Some(sites) = ended.unmaskable_sites()

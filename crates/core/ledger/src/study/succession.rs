@@ -26,6 +26,7 @@ impl Study {
             choice: Default::default(),
             suspicions: Suspicions::import(old.implicated),
             opened_sums: old.opened_sums.into(),
+            teams: Default::default(),
             digest: old.charter.body.digest(),
             charter: old.charter,
         };

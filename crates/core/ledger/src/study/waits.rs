@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use wardround_disclosure::Unfit;
 use wardround_identity::{Name, Time};
 use wardround_plan::RepeatCause;
 use wardround_protocol::{AbortReason, CapWait, RetryWait, SiteWait};
@@ -13,18 +14,29 @@ impl Study {
     /// Set if the online sites are too few for the round's present stage, or for a new round, and the offline ones would
     /// make up the number. `online` takes an enrolment number.
     pub fn site_wait(&self, roster: &Roster, now: Time, online: impl Fn(u32) -> bool) -> Option<SiteWait> {
-        let (arrived, needed) = match self.round() {
-            Some(round) => round.count(),
-            None => self.wants_round().then_some((0, self.settings().quorum as usize))?,
-        };
-        let awaited = self.round().map(Round::progress).map(|progress| progress.awaited);
+        let progress = self.round().map(Round::progress);
+        let is_awaited =
+            |site: &Name| progress.as_ref().is_none_or(|it| it.awaited.binary_search(site).is_ok());
         let (present, absent): (Vec<_>, Vec<_>) = (self.sites_in_good_standing(roster, now))
-            .filter(|(name, _)| awaited.as_ref().is_none_or(|sorted| sorted.binary_search(name).is_ok()))
+            .filter(|(name, _)| is_awaited(name))
             .partition(|(_, site)| online(site.number));
-        let needed = needed.saturating_sub(arrived + present.len());
+        let [present, mut absent] =
+            [present, absent].map(|it| Vec::from_iter(it.into_iter().map(|(name, _)| name)));
+        let needed = match self.round() {
+            Some(round) => round.lacking(&present, &absent),
+            None if !self.wants_round() => return None,
+            None if self.awaits_first_teams() => {
+                (self.settings().quorum as usize).saturating_sub(present.len())
+            }
+            None => {
+                let whole = self.counting().whole_among(present.iter().chain(&absent).copied());
+                absent.retain(|site| whole.contains(site));
+                self.counting().lacking(self.settings().quorum as usize, present, absent.iter().copied())
+            }
+        };
         (1..=absent.len()).contains(&needed).then(|| SiteWait {
             needed: needed as u32,
-            sites: absent.into_iter().map(|(name, _)| name.clone()).collect(),
+            sites: absent.into_iter().cloned().collect(),
             max_wait_s: self.longest_wait().as_secs(),
         })
     }
@@ -93,6 +105,12 @@ impl Study {
         weights: &[Option<u32>],
     ) -> Option<CapWait> {
         let charter = &self.charter.body;
+        if charter.has_teams() {
+            let present = self.declared_weights(roster, now, online, weights);
+            let unfit = self.new_teams(&present, roster, now).err().filter(|_| !self.is_finished());
+            let Unfit::Lopsided { heaviest, max_samples } = unfit? else { return None };
+            return Some(CapWait { heaviest: Some(heaviest), needed_cap: Some(max_samples) });
+        }
         // A site that only scores announces no weight, and has none.
         let announced =
             |site: u32| (*weights.get(site as usize)?).map(|it| charter.weight_of(it.into()).min(it));
@@ -109,7 +127,10 @@ impl Study {
     /// How long a round stays open for missing sites, if no round could start without them.
     pub(crate) fn longest_wait(&self) -> Duration {
         let time_box = self.course.time_box();
-        self.charter.body.longest_wait(time_box, self.settings().quorum >= self.settings().invite)
+        let is_one_team = self.teams().iter().filter(|team| team.towards_quorum() > 0).count() == 1;
+        self.charter
+            .body
+            .longest_wait(time_box, is_one_team || self.settings().quorum >= self.settings().invite)
     }
 
     /// The online sites that may be invited, with their enrolment numbers.

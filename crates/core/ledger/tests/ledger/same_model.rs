@@ -108,7 +108,7 @@ fn no_round_is_invited_on_a_saved_model_that_another_study_trains_on() {
 fn start(rig: &mut Rig, first_model: Digest, risks: &[Risk]) -> Outcome {
     let mut start = rig.start_study(&[0, 1]);
     if let Command::StartStudy { charter, .. } = &mut start {
-        let accepted_risks = risks.iter().copied().collect();
+        let accepted_risks = risks.iter().copied().chain([Risk::ChangingSites]).collect();
         *charter = root().sign(Charter {
             name: called("second"),
             first_model,

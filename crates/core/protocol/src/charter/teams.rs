@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use wardround_disclosure::Rule;
+use wardround_disclosure::{Rule, Teams};
 
 use super::Charter;
 use crate::Risk;
@@ -11,6 +11,12 @@ impl Charter {
     /// Whether sites are counted in fixed teams. Otherwise the study has *teams of one*, and counts whoever delivers.
     pub fn has_teams(&self) -> bool {
         self.privacy.is_none() && !self.accepts(Risk::ChangingSites)
+    }
+
+    /// Those of an `earlier` study's teams that this one must take, if it starts from a model which that study has made.
+    pub fn teams_to_take(&self, earlier: &Teams) -> Teams {
+        let must_take = self.has_teams() && self.trains() && !self.accepts(Risk::SameModel);
+        earlier.keeping(|team| must_take && team.sites().any(|site| self.members.has_site(site)))
     }
 
     /// What a team must be. It is `None` with teams of one.

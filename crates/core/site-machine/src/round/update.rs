@@ -316,7 +316,10 @@ impl Round {
                 let ballot = if charter.may_vote(&turn.me.name) { trained.ballot.integers() } else { [0; 2] };
                 let seed = rounding_seed(&turn.me.name, self.invited.invitation().era());
                 let update = PlannedUpdate { base, trained, weight: turn.write_ahead.weight, seed };
-                let work = Work::Planned { update, reporter, slot, ballot, mark_key: secrets.mark_key() };
+                let must_move =
+                    update.weight > 0 && self.invited.invitation().idle_sites.must_withdraw(&turn.me.name);
+                let work =
+                    Work::Planned { update, reporter, slot, ballot, mark_key: secrets.mark_key(), must_move };
                 MaskJob { round, body, work, charge: None, fixed_delay: None }
             }
             (Some(terms), Contents::Noised { update, delay }) => {

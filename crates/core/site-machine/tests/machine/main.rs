@@ -12,6 +12,7 @@ mod proofs;
 mod reboots;
 mod scoring;
 mod seal_lies;
+mod teams;
 mod weight_caps;
 
 use wardround_protocol::{SiteMessage, WithdrawalCause};

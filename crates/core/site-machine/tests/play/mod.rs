@@ -117,8 +117,8 @@ impl Play {
             best: None,
             scores_last: false,
             read_from: None,
-            accepted_risks: Default::default(),
             local_from: None,
+            accepted_risks: [wardround_protocol::Risk::ChangingSites].into(),
             members: Default::default(),
             series: None,
         });
@@ -131,6 +131,8 @@ impl Play {
             expected_training_ms: 0,
             extension_ms: 0,
             trainer_settings,
+            teams: Default::default(),
+            idle_sites: Default::default(),
             contested_tensor: None,
             local_from: Vec::new(),
             returns: Vec::new(),

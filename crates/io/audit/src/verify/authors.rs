@@ -233,6 +233,7 @@ impl Authors {
             Event::Paused { at_version, by } => {
                 (by, self.spend_on(by, steer(Steering::Pause { at_version: *at_version })))
             }
+            Event::TeamsOrdered { by } => (by, self.spend_on(by, steer(Steering::FormTeams))),
             Event::KeptOnNodes { version, by } => {
                 (by, self.spend_on(by, steer(Steering::KeepOnNodes { version: *version })))
             }
@@ -263,6 +264,7 @@ impl Authors {
             Event::Aborted { .. }
             | Event::Convicted { .. }
             | Event::Invited { .. }
+            | Event::TeamsFormed { .. }
             | Event::Deleted { .. }
             | Event::CohortFormed { .. }
             | Event::Withdrew { .. }

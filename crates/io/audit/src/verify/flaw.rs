@@ -215,6 +215,10 @@ pub enum Flaw {
     StillOwes(Name),
     #[error("{0} is excused although it has not sat out a suspension")]
     ExcusedEarly(Name),
+    #[error("the teams would not hide their sites: {0}")]
+    UnsoundTeams(String),
+    #[error("the round is not over whole teams: {0}")]
+    BrokenTeam(wardround_disclosure::NotWhole),
 }
 
 impl From<serde_json::Error> for Flaw {

@@ -13,6 +13,7 @@ mod roster;
 mod round;
 mod rules;
 mod study;
+mod teams;
 
 use std::fmt;
 use std::io::BufRead;

@@ -10,7 +10,7 @@ use super::flaw::{Flaw, ensure};
 
 pub(super) struct Round {
     pub number: u64,
-    quorum: u32,
+    pub quorum: u32,
     invited: BTreeSet<Name>,
     phase: Phase,
     /// Accepted and not voided.
@@ -137,7 +137,7 @@ impl Round {
     pub fn abort(&self, reason: AbortReason) -> Result<(), Flaw> {
         match reason {
             AbortReason::RejectedByValidation | AbortReason::SitesDisagree => self.require(Phase::Opened),
-            AbortReason::TooFewMoved => self.require(Phase::Confirmed),
+            AbortReason::TooFewMoved | AbortReason::SomeIdle => self.require(Phase::Confirmed),
             // The size reports alone can show these.
             AbortReason::Garbage | AbortReason::Recalibrate => {
                 self.require(Phase::Confirmed).or(self.require(Phase::Opened))

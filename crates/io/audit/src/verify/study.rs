@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use wardround_disclosure::Teams;
 use wardround_identity::{Digest, Name, PublicKey, Signature, Signed, Time};
 use wardround_legacy::audit as old;
 use wardround_model::Vote;
@@ -17,6 +18,7 @@ use super::flaw::{Flaw, ensure};
 use super::inquests::Inquests;
 use super::roster::Roster;
 use super::round::Round;
+use super::teams::TeamRecord;
 
 /// What became of the rounds and the updates of all studies. `accepted` is the sum of the four counts that follow it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize)]
@@ -65,6 +67,7 @@ pub(super) struct Study {
     /// The quorum of the latest settings, with which a finished study would go on.
     last_quorum: u32,
     pub inquests: Inquests,
+    pub teams: TeamRecord,
     eras: Eras,
     /// When the cluster was restored from a backup, if the root has not yet let the study go on.
     pub restored_at: Option<Time>,
@@ -99,9 +102,18 @@ impl Study {
 
             last_quorum: settings.quorum,
             inquests: Inquests::default(),
+            teams: TeamRecord::default(),
             eras: Eras::default(),
             restored_at: None,
         }
+    }
+
+    /// The teams that a study of this charter must take, if this study has made its first model.
+    pub fn teams_for(&self, next: &Charter) -> Option<Teams> {
+        let has_made_it = next.first_model != self.charter.first_model
+            && self.charter.trains()
+            && self.models.values().any(|&hash| hash == next.first_model);
+        Some(next.teams_to_take(&self.teams.teams)).filter(|teams| has_made_it && !teams.is_empty())
     }
 
     /// The number and the hash of the newest version.
@@ -136,8 +148,13 @@ impl Study {
             Event::Invited { round, base_version, quorum, sites } => {
                 self.awaits_vote = None;
                 self.invite(round, base_version, quorum, sites.clone(), line.seq, roster)?;
+                self.teams.check_whole(&sites, quorum, &self.charter)?;
                 let now = Some(line.at).filter(|_| self.charter.privacy.is_none());
                 sites.iter().try_for_each(|site| self.inquests.may_invite(site, now))?
+            }
+            Event::TeamsFormed { teams, from_study } => {
+                self.between_rounds(self.newest().0)?;
+                self.teams.add(teams, from_study, &self.charter)?
             }
             Event::CohortFormed { round, context, .. } => self.round(round)?.form(context)?,
             Event::Accepted { round, site, weight, context, hash, signature } => {
@@ -146,13 +163,18 @@ impl Study {
                 roster.authorize(&upload, line.at)?;
                 self.round(round)?.accept(&upload.body)?;
                 self.round(round)?.weigh(&upload.body.site, weight)?;
+                self.teams.check_weight(&upload.body.site, weight)?;
                 tally.accepted += 1;
             }
             Event::Voided { round, sites } => {
                 self.round(round)?.void(&sites)?;
                 tally.voided += sites.len() as u64;
             }
-            Event::Sealed { round, sites } => self.round(round)?.seal(&sites)?,
+            Event::Sealed { round, sites } => {
+                self.round(round)?.seal(&sites)?;
+                let quorum = self.round(round)?.quorum;
+                self.teams.check_whole(&sites, quorum, &self.charter)?
+            }
             Event::Confirmed { round } => self.round(round)?.confirm()?,
             Event::Opened { round, is_zero } => {
                 self.round(round)?.open()?;
@@ -232,6 +254,7 @@ impl Study {
             | Event::LeftOut { .. }
             | Event::Withdrew { .. }
             | Event::Archived { .. }
+            | Event::TeamsOrdered { .. }
             | Event::KeptOnNodes { .. } => {}
             // `History` takes these itself, so they come here only if they name a study wrongly.
             Event::StudyStarted { .. } | Event::Refused { .. } | Event::Alliance(_) => {
@@ -452,6 +475,7 @@ impl TryFrom<old::Study> for Study {
 
             // The old releases had no patience, and a study goes on without an amendment only after that has run out.
             last_quorum: 0,
+            teams: TeamRecord::default(),
             inquests: inquests.into(),
             eras: Eras::default(),
             restored_at: retries.restored_at,

@@ -17,5 +17,6 @@ mod stored;
 mod story;
 mod studies;
 mod tampering;
+mod teams;
 mod weights;
 mod withheld;

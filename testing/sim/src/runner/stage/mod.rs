@@ -205,6 +205,9 @@ fn study_file(world: &World, folder: &RunFolder, settings: toml::Table) -> anyho
         );
         file.extend(toml::toml! { optimizer = optimizer buffers = [] tied = {} });
     }
+    if !declared.teams && study.quorum < study.enrolled as _ {
+        file.extend(toml::toml! { accepted_risks = ["changing_sites"] });
+    }
     file.extend(settings);
     let path = folder.study_folder().join("study.toml");
     fs::write(&path, file.to_string())?;

@@ -133,6 +133,8 @@ fn tell(Line { seq, at, study: name, event, .. }: Line, began: &mut BTreeMap<Nam
         | Event::DeletionAllowed { .. }
         | Event::Deleted { .. }
         | Event::KeptOnNodes { .. }
+        | Event::TeamsFormed { .. }
+        | Event::TeamsOrdered { .. }
         | Event::Alliance(_) => {}
     }
 }

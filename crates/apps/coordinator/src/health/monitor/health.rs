@@ -40,6 +40,10 @@ impl Monitor {
             if let Some(wait) = &mut status.cap_wait {
                 (wait.heaviest, wait.needed_cap) = (None, None);
             }
+            if let Some(teams) = &mut status.team_status {
+                teams.keep_only_for(Some(&member.name).filter(|_| member.role == Role::Site));
+                status.teams.retain(|team| teams.teams.team_of(&team[0]).is_some());
+            }
             status.site_wait.iter_mut().for_each(|wait| wait.sites.clear());
             status.lack_local_tensors.clear();
             status.spoiled.iter_mut().for_each(|spoiled| spoiled.sites.clear());
@@ -81,6 +85,9 @@ impl Monitor {
             invited: round.map_or(0, Round::invited) as u32,
             accepted: round.map_or(0, Round::accepted) as u32,
             quorum: study.map_or(0, |study| study.settings().quorum),
+            teams: study.map(|study| study.teams().names()).unwrap_or_default(),
+            team_status: study
+                .and_then(|study| study.team_status(ledger.roster(), self.log.now(), is_online, &weights)),
             least_cell: study.map(|study| study.charter.body.disclosure.least_cell),
             max_samples: study.map(|study| study.charter.body.max_weight),
             limits: study.map(|study| study.charter.body.limits.clone()),

@@ -229,6 +229,7 @@ impl Trial {
                         would_expose = matches!(
                             reason,
                             AbortReason::TooFewMoved
+                                | AbortReason::SomeIdle
                                 | AbortReason::SitesDisagree
                                 | AbortReason::OneSiteOutweighs
                         );

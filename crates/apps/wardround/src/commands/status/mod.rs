@@ -1,5 +1,6 @@
 //! `wardround status`: how far the study has got.
 
+mod teams;
 mod upkeep;
 mod waiting;
 
@@ -189,6 +190,8 @@ fn describe(status: &Status) -> String {
         ("repeats", status.encoding.describe_repeats()),
         ("uploads", status.encoding.describe_uploads()),
         ("sites", Some(sites(status))),
+        ("teams", teams::describe(status)),
+        ("mates", teams::describe_notes(status)),
         ("records", status.coverage.as_ref().map(records)),
         ("training", status.coverage.as_ref().and_then(training)),
         (
@@ -265,6 +268,7 @@ pub fn standstill(status: &Status) -> Option<String> {
         }
         _ if let Some(wait) = &status.room_wait => format!("paused for lack of room. {wait}"),
         _ if let Some(wait) = status.weights_wait() => format!("waiting. {wait}"),
+        _ if let Some(wait) = status.team_wait() => format!("waiting. {wait}"),
         Stage::Ended if suspects > 0 && status.sites_online < quorum + suspects => format!(
             "between rounds; the next needs {quorum} sites online that are no suspects. A suspect is cleared by its \
              answer to the inquest, or by `wardround roster reinstate` if it has lost its state. A study without \
@@ -273,6 +277,9 @@ pub fn standstill(status: &Status) -> Option<String> {
         Stage::Ended if status.sites_online < quorum => {
             let whom = status.site_wait.as_ref().map(|wait| format!(", and waits for {}", wait.whom()));
             format!("between rounds; the next needs {quorum} sites online{}", whom.unwrap_or_default())
+        }
+        Stage::Ended if let Some(wait) = &status.site_wait => {
+            format!("between rounds; the next needs whole teams, and waits for {}", wait.whom())
         }
         _ => return None,
     })

@@ -128,6 +128,7 @@ impl Attempts {
             AbortReason::TooFewConfirmations | AbortReason::TooFewShares => ended.failed_holders(),
             AbortReason::BadShares
             | AbortReason::TooFewMoved
+            | AbortReason::SomeIdle
             | AbortReason::BatchLost
             | AbortReason::SharesLost
             | AbortReason::Recalibrate

@@ -119,11 +119,17 @@ impl Rounds {
     }
 
     /// Ends the open round, which has made this version from the `counted` sites. They are sorted.
-    pub fn end_with_version(&mut self, counted: &[Name], new: &NewVersion, shared: &mut Shared) {
-        let Some(ended) = self.end_in_success(counted, shared) else { return };
+    pub fn end_with_version(
+        &mut self,
+        counted: &[Name],
+        new: &NewVersion,
+        shared: &mut Shared,
+    ) -> Option<Round> {
+        let ended = self.end_in_success(counted, shared)?;
         self.participation.note_version(counted, new.version.number);
         self.records_counted_thousandths = ended.records_counted_thousandths();
         self.times.note_saved(ended.began, shared.audit.at, new.slowest);
+        Some(ended)
     }
 
     /// Ends the open round, and forgets the failed attempts before it.
@@ -188,7 +194,10 @@ impl Rounds {
                 Part::Counted
             } else if !ended.answered.contains(site) {
                 Part::Silent
-            } else if counted.is_empty() || ended.withdrawn.contains(site) {
+            } else if counted.is_empty()
+                || ended.withdrawn.contains(site)
+                || ended.was_kept_out_by_a_mate(site)
+            {
                 Part::Answered
             } else {
                 Part::LeftOut

@@ -19,7 +19,7 @@ use wardround_fixtures::CurrentStudy;
 use wardround_identity::Name;
 use wardround_ledger::{Decision, Study};
 use wardround_plan::{ClipNorm, Forecast};
-use wardround_protocol::{AbortReason, Charter, SiteMessage, Stage};
+use wardround_protocol::{AbortReason, Charter, Risk, SiteMessage, Stage};
 use wardround_secagg::Pass;
 use wardround_words::Words;
 
@@ -29,10 +29,18 @@ use crate::rig::*;
 
 const SIZES: [usize; 3] = [3, 5, 12];
 const USUAL_UPDATE: f32 = 1e-4;
+/// From this seed on, the studies count whole teams. The earlier ones count whoever delivers.
+const FIRST_SEED_WITH_TEAMS: u64 = 1 << 32;
 
 #[test]
 fn no_order_of_an_operators_acts_breaks_a_promise() {
-    let broken = broken_promises(count_or(120));
+    let broken = broken_promises(0..count_or(120));
+    assert!(broken.is_empty(), "{broken:#?}");
+}
+
+#[test]
+fn no_order_of_an_operators_acts_breaks_a_promise_of_a_study_with_teams() {
+    let broken = broken_promises(FIRST_SEED_WITH_TEAMS..FIRST_SEED_WITH_TEAMS + count_or(120));
     assert!(broken.is_empty(), "{broken:#?}");
 }
 
@@ -51,8 +59,8 @@ fn count_or(usual: u64) -> u64 {
 }
 
 /// For each broken promise, how many histories broke it and what the first of them saw.
-fn broken_promises(count: u64) -> BTreeMap<Promise, (usize, String)> {
-    let seeds = operator::traced_seed().map_or(0..count, |seed| seed..seed + 1);
+fn broken_promises(seeds: Range<u64>) -> BTreeMap<Promise, (usize, String)> {
+    let seeds = operator::traced_seed().map_or(seeds, |seed| seed..seed + 1);
     let panicked = |_| [(Promise::NoPanic, "see above".into())].into();
     let play = |seed| (seed, catch_unwind(|| History::operated(seed)).unwrap_or_else(panicked));
     let found: Vec<_> = seeds.into_par_iter().map(play).collect();
@@ -92,6 +100,9 @@ impl History {
         let terms = |charter: &mut Charter| {
             (charter.max_weight, charter.scores_last, charter.limits.clip_norm) = (20_000, true, clip_norm);
             edit(charter, sites);
+            if seed >= FIRST_SEED_WITH_TEAMS {
+                charter.accepted_risks.remove(&Risk::ChangingSites);
+            }
         };
 
         let mut history = Self {
@@ -157,27 +168,47 @@ impl History {
         self.rig.updates.extend(self.idle.iter().map(|&site| (site, 0.0)));
 
         let rig = &mut self.rig;
+        // The last site may come late for its team.
+        let is_late = rig.ledger.study().unwrap().charter.body.has_teams() && self.rng.random_ratio(1, 8);
+        rig.decide(Decision::FormTeams(weighing(
+            &self.weights[..sites - usize::from(is_late && !self.is_calm)],
+        )));
         rig.decide(Decision::Invite((0..sites).map(name).collect()));
         rig.ledger.round()?;
-        rig.send_keys(0..self.quorum.max(sites * 2 / 3)).order(Decision::FormCommittee);
+        let invited = rig.invited_sites();
+        for &site in invited.iter().take(self.quorum.max(sites * 2 / 3)) {
+            rig.send_keys(site..site + 1);
+        }
+        rig.order(Decision::FormCommittee);
         self.meddle_in_the_round()?;
         let rig = &mut self.rig;
-        for (site, &weight) in self.weights[..sites].iter().enumerate() {
+        for &site in &invited {
+            let weight =
+                rig.ledger.study().unwrap().teams().weight_of(&name(site)).unwrap_or(self.weights[site]);
             rig.send(site, SiteMessage::Deal(rig.deal(site, |dealing| dealing.weight = weight)));
         }
         rig.decide(Decision::FormCohort);
         rig.ledger.round()?;
-        rig.send_withdrawals(sites - absent..sites);
-        let mut counted = Vec::from_iter(0..sites - absent);
-        counted.iter().for_each(|&site| _ = rig.accept([site]));
+        let mut counted = Vec::new();
+        for site in invited {
+            if site >= sites - absent {
+                rig.send_withdrawals(site..site + 1);
+            } else if self.idle.contains(&site) && rig.must_move(site) {
+                rig.withdraw_as_idle(site);
+            } else if rig.welcomes(site) {
+                rig.accept([site]);
+                counted.push(site);
+            }
+        }
         self.meddle_in_the_round()?;
         let is_careless = self.strikes(4) || self.rig.ledger.format() == Some(8);
         let rig = &mut self.rig;
         if is_careless {
             // This leader is careless, so only the replicas stand in its way.
             counted.shuffle(&mut self.rng);
-            let left_out =
-                counted.split_off(self.rng.random_range(self.quorum..=counted.len() + 2).min(counted.len()));
+            let left_out = counted.split_off(
+                self.rng.random_range(self.quorum.min(counted.len())..=counted.len() + 2).min(counted.len()),
+            );
             rig.decide(Decision::LeaveOut(left_out.into_iter().map(name).collect()));
         } else if let Some((_, decision @ Decision::LeaveOut(_))) =
             Leader::new(0..sites - absent).within(Duration::from_secs(1), rig)
@@ -249,7 +280,12 @@ impl History {
         let weight = |site: &Name| round.weight_of(site).unwrap();
         let weights = Vec::from_iter(round.progress().accepted.iter().map(weight));
         let forecast = Forecast { plan: context.plan.clone(), ..study.forecast().clone() };
-        let (decision, learned) = match format.planned().unwrap().review(&forecast, reports, &weights, 1) {
+        let resting = round.invitation().idle_sites.resting();
+        let (decision, learned) = match format
+            .planned()
+            .unwrap()
+            .review_with_resting(&forecast, reports, &weights, 1, resting)
+        {
             Review::Open(opening) => {
                 let (forecast, idle_sites) = (opening.forecast().clone(), opening.idle_sites());
                 let learned =

@@ -308,6 +308,9 @@ impl History {
                 self.go_back();
             }
         }
+        if self.study().charter.body.has_teams() {
+            self.rig.steer(Steering::FormTeams);
+        }
         if self.study().paused() {
             self.rig.steer(Steering::Resume);
         }
@@ -323,8 +326,12 @@ impl History {
         self.is_calm = true;
         let goes_on = (0..CALM_ROUNDS).any(|_| {
             self.end_the_waits();
-            let decision = Leader::new(0..self.weights.len()).within(Duration::from_secs(600), &self.rig);
-            matches!(decision, Some((_, Decision::Invite(_)))) && self.play_a_round().is_some()
+            let mut leader = Leader::new(0..self.weights.len());
+            leader.weights =
+                self.weights.iter().map(|&it| self.study().charter.body.has_teams().then_some(it)).collect();
+            let decision = leader.within(Duration::from_secs(600), &self.rig);
+            matches!(decision, Some((_, Decision::Invite(_) | Decision::FormTeams(_))))
+                && self.play_a_round().is_some()
         });
         let movers = (0..self.sites_left()).filter(|site| !self.idle.contains(site)).count();
         let weights = self.weights[..self.sites_left()].iter().copied();
@@ -334,7 +341,22 @@ impl History {
                 .aborts()
                 .is_some_and(|it| it.last_reason == wardround_protocol::AbortReason::OneSiteOutweighs);
         let seen = || format!("{:?} and {:?}", self.study().aborts(), wait(&self.rig, 0..u32::MAX));
-        self.promises.lock().unwrap().require(Promise::GoesOn, goes_on || movers < 3 || is_lopsided, seen);
+        self.promises.lock().unwrap().require(
+            Promise::GoesOn,
+            goes_on || movers < 3 || is_lopsided || self.needs_a_revision(),
+            seen,
+        );
+    }
+
+    /// Whether the teams that have no revoked or idle site are too few for the quorum, and the status says so.
+    fn needs_a_revision(&self) -> bool {
+        let is_useful = |site: &usize| *site < self.sites_left() && !self.idle.contains(site);
+        let useful = self.rig.teams().into_iter().filter(|team| team.iter().all(is_useful));
+        let weights = Vec::from_iter(self.weights.iter().copied().map(Some));
+        let online = |site| (site as usize) < weights.len();
+        let status = self.study().team_status(self.rig.ledger.roster(), self.rig.now, online, &weights);
+        useful.flatten().count() < self.study().settings().quorum as usize
+            && status.is_some_and(|status| status.wait().is_some_and(|wait| wait.contains("--revises")))
     }
 
     fn verify_the_log(&mut self) {

@@ -4,8 +4,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use wardround_disclosure::Team;
 use wardround_fixtures::CurrentStudy;
-use wardround_identity::{Digest, Time};
+use wardround_identity::{Digest, Name, Time};
 use wardround_ledger::{Command, Decision, Entry, Ledger, Study};
 use wardround_plan::{ClipNorm, Clipping};
 use wardround_protocol::numbering::step_of;
@@ -25,6 +26,8 @@ pub enum Promise {
     /// A study that is given all that it asks for saves a version.
     GoesOn,
     LogVerifies,
+    /// No site is in two teams, each has three sites or more, and every sealed set is whole teams with their first weights.
+    WholeTeams,
     /// Once a sum has clipped an outlier, every sum on that model has its bound.
     ClippedAlike,
     /// Only a step from the first model may lack a bound on outliers.
@@ -50,6 +53,7 @@ pub struct Promises {
     last_round: u64,
     last_saved: u64,
     eras: BTreeMap<usize, Era>,
+    teams: Vec<BTreeMap<Name, u32>>,
     course: Course,
     keeping: Keeping,
     ranking: Ranking,
@@ -185,6 +189,27 @@ impl Promises {
                 self.versions.insert(*version, made);
                 self.ranking.leave(newest);
                 self.ranking.given_up.clear();
+            }
+            Event::TeamsFormed { teams, .. } => {
+                for Team(team) in teams {
+                    let is_new =
+                        self.teams.iter().flat_map(BTreeMap::keys).all(|site| !team.contains_key(site));
+                    self.require(Promise::WholeTeams, is_new && team.len() >= 3, seen);
+                    self.teams.push(team.clone());
+                }
+            }
+            Event::Accepted { site, weight, .. } if study.charter.body.has_teams() => self.require(
+                Promise::WholeTeams,
+                self.teams.iter().any(|it| it.get(site) == Some(weight)),
+                seen,
+            ),
+            Event::Sealed { sites, .. } if study.charter.body.has_teams() => {
+                let whole = self.teams.iter().filter(|team| team.keys().all(|site| sites.contains(site)));
+                self.require(
+                    Promise::WholeTeams,
+                    whole.map(BTreeMap::len).sum::<usize>() == sites.len(),
+                    seen,
+                )
             }
             Event::Scored { .. } => self.ranking.given_up.clear(),
             Event::Voted { version, against, result } => {

@@ -39,7 +39,7 @@ impl Rig {
     }
 
     pub fn committee(&self) -> Arc<Committee> {
-        heard!(self, 0, SiteEvent::Committee)
+        heard!(self, self.invited_sites()[0], SiteEvent::Committee)
     }
 
     pub fn secrets(&self, site: usize) -> Secrets {
@@ -68,7 +68,7 @@ impl Rig {
             committee,
             mask_key,
             possession,
-            weight: WEIGHT,
+            weight: self.ledger.study().unwrap().teams().weight_of(&name(site)).unwrap_or(WEIGHT),
             terms,
             noise: None,
         };

@@ -2,6 +2,7 @@
 //!
 //! The shares of the report seeds go with the confirmation, which saves a round trip when no site is absent.
 
+use wardround_disclosure::Teams;
 use wardround_identity::Signed;
 use wardround_protocol::{Confirm, Confirmation, Member, Seal, SiteMessage, Upload};
 use wardround_secagg::{ByRingIndex, HiddenSide};
@@ -33,6 +34,9 @@ impl Round {
         require(seal.side.is_none_or(|side| side.is_valid()), Misbehaviour::SealSide)?;
         let counted = seal.counted();
         check_set(&counted, cohort, self.invited.charter().colluders)?;
+        if let Some(teams) = self.invited.invitation().counting().0 {
+            check_teams(&counted, cohort, teams)?;
+        }
         check_uploads(seal, cohort, &confirmation)?;
         let seal =
             self.seal.insert(CheckedSeal { confirmation: confirmation.clone(), counted, side: seal.side });
@@ -65,6 +69,18 @@ fn check_set(set: &[bool], cohort: &CheckedCohort, colluders: u32) -> Result<(),
     let counted = set.iter().filter(|&&counted| counted).count();
     require(counted >= quorum as usize, Misbehaviour::SealBelowQuorum { counted, quorum })?;
     require(ring.window_rule_holds(set, colluders), Misbehaviour::WindowRule)
+}
+
+/// Every counted site has signed a context with this invitation, so all of them were told the same teams.
+fn check_teams(set: &[bool], cohort: &CheckedCohort, teams: &Teams) -> Result<(), Misbehaviour> {
+    let members = || cohort.members().iter().zip(set).filter(|(_, counted)| **counted).map(|(it, _)| it);
+    let counted = teams.check_counted(members().map(Member::site)).map_err(Misbehaviour::BrokenTeam)?;
+    let quorum = cohort.context().quorum;
+    require(counted >= quorum as usize, Misbehaviour::SealBelowQuorum { counted, quorum })?;
+    match members().find(|member| teams.weight_of(member.site()) != Some(member.dealing.body.weight)) {
+        Some(member) => Err(Misbehaviour::WeightAgainstTeam { site: member.site().clone() }),
+        None => Ok(()),
+    }
 }
 
 /// A site that is counted without having uploaded would pad the set, and leave fewer than a quorum in the sum.

@@ -1,0 +1,54 @@
+//! What teams protect and what they cost, where people choose them.
+
+use wardround_disclosure::{Form, Team, Teams};
+use wardround_protocol::Charter;
+
+/// The JSON has all teams.
+const MOST_TEAMS: usize = 6;
+const MOST_SITES: usize = 8;
+
+/// The lines of a charter's terms on comparing rounds, for a study without noise.
+pub fn describe(charter: &Charter) -> String {
+    let Some(rule) = charter.team_rule() else {
+        return "- A round counts whoever delivers, as the accepted risk below says.".into();
+    };
+    let sites = charter.members.sites.as_ref().map_or(usize::MAX, |sites| sites.len());
+    let form = match Form::of(Some(&rule), sites) {
+        Form::OneTeam => "All hospitals are one team, so the study waits for any that is absent.",
+        Form::Threes | Form::TeamsOfOne => {
+            "A team is three hospitals of similar size, or more where three would be too unequal. If one is absent, the \
+             round also goes without its mates' updates. Up to five hospitals, or as many as the quorum, are one team, \
+             and the study then waits for any that is absent."
+        }
+    };
+    format!(
+        "- Hospitals are counted in fixed teams, and every sum is over whole teams. So no absence or repeat separates a \
+         hospital's update from its mates'. {form}\n\
+         - A hospital's weight is fixed when its team forms, and its mates learn it. Only the root can change teams or \
+         weights, and each hospital that stays and could be exposed by that must approve it.\n\
+         - A team hides little of a hospital that has most of its weight or a much larger update. Nor does it hide a change \
+         at one hospital while its mates stay the same."
+    )
+}
+
+/// A line for each of the first teams, with each site's share of its team's weight.
+pub fn describe_shares(teams: &Teams) -> Vec<String> {
+    let describe = |team: &Team| {
+        let share = |(site, &weight)| match team.weight() {
+            0 => format!("{site}, which only scores"),
+            all => format!("{site} {:.0}%", 100.0 * f64::from(weight) / all as f64),
+        };
+        let mut sites = Vec::from_iter(&team.0);
+        sites.sort_by_key(|&(_, weight)| std::cmp::Reverse(weight));
+        let more =
+            team.size().checked_sub(MOST_SITES).filter(|&more| more > 0).map(|it| format!("{it} more"));
+        Vec::from_iter(sites.into_iter().take(MOST_SITES).map(share).chain(more)).join(", ")
+    };
+    let more = teams.iter().len().checked_sub(MOST_TEAMS).filter(|&more| more > 0);
+    teams.iter().take(MOST_TEAMS).map(describe).chain(more.map(|it| format!("and {it} more teams"))).collect()
+}
+
+pub fn describe_chance(chance: f64) -> String {
+    let share = if chance < 0.005 { "under 1%".into() } else { format!("{:.0}%", 100.0 * chance) };
+    format!("if a tenth of the sites drop out of each round, {share} of the rounds lack their quorum")
+}

@@ -1,0 +1,46 @@
+//! A study's record of its teams. [`wardround_disclosure`] has the rule itself.
+
+use serde::{Deserialize, Serialize};
+use wardround_disclosure::{Idleness, Rule, SiteWeights, Team, Teams, Unfit};
+use wardround_identity::Name;
+use wardround_protocol::Event;
+
+use crate::alliance::audit::Audit;
+
+/// It stays empty in a study with teams of one.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct TeamRecord {
+    /// They have passed [`Rule::check`].
+    pub teams: Teams,
+    /// The study that this one continues, with the teams that this one must take once its own sites are there.
+    pub inherited: Option<(Name, Teams)>,
+    /// An operator has said that the first teams are to wait for no further site.
+    pub is_forming_ordered: bool,
+    pub idleness: Idleness,
+}
+
+impl TeamRecord {
+    /// The teams that these sites would add. The study has or expects `all_sites`.
+    pub fn new_teams(
+        &self,
+        rule: &Rule,
+        present: &SiteWeights,
+        all_sites: usize,
+    ) -> Result<Vec<Team>, Unfit> {
+        let first = match &self.inherited {
+            _ if !self.teams.is_empty() => return Ok(rule.teams_of_latecomers(&self.teams, present)),
+            Some((_, earlier)) => rule.continued_teams(earlier, present)?,
+            None => rule.first_teams(present, all_sites)?,
+        };
+        Ok(first.iter().cloned().collect())
+    }
+
+    pub fn add(&mut self, teams: Vec<Team>, audit: &mut Audit) {
+        let (from_study, earlier) = self.inherited.take().unzip();
+        self.teams = match earlier {
+            Some(earlier) => earlier.keeping(|_| false).with(teams.clone()),
+            None => self.teams.with(teams.clone()),
+        };
+        audit.record(Event::TeamsFormed { teams, from_study });
+    }
+}

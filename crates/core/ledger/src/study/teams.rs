@@ -1,0 +1,124 @@
+//! How a study's teams form, and what it learns of their idle sites.
+
+use wardround_disclosure::{Counting, SiteWeights, Team, Teams, Unfit};
+use wardround_identity::{Name, Time};
+use wardround_protocol::{AbortReason, Event, Stage};
+
+use super::Study;
+use crate::alliance::audit::Audit;
+use crate::alliance::shared::Shared;
+use crate::{Outcome, Rejection, Roster, Round};
+
+impl Study {
+    /// The teams that have formed. There are none in a study with teams of one.
+    pub fn teams(&self) -> &Teams {
+        &self.teams.teams
+    }
+
+    /// The teams that no later ones may split: the study's own, or until they form those of the study that it continues.
+    pub fn teams_to_keep(&self) -> &Teams {
+        self.teams.inherited.as_ref().map_or(self.teams(), |(_, earlier)| earlier)
+    }
+
+    pub(crate) fn counting(&self) -> Counting<'_> {
+        Counting(self.charter.body.has_teams().then(|| self.teams()))
+    }
+
+    pub(crate) fn awaits_first_teams(&self) -> bool {
+        self.charter.body.has_teams() && self.teams().is_empty()
+    }
+
+    pub(crate) fn is_forming_ordered(&self) -> bool {
+        self.teams.is_forming_ordered
+    }
+
+    /// The sites that the first teams wait for: those on the charter's list, or else all enrolled ones, unless they are
+    /// shut out.
+    pub(crate) fn expected_sites<'a>(&'a self, roster: &'a Roster, now: Time) -> Vec<&'a Name> {
+        let listed = self.charter.body.members.sites.iter().flatten();
+        let enrolled = self.sites_in_good_standing(roster, now).map(|(name, _)| name);
+        enrolled.chain(listed.filter(|site| roster.get(site).is_none())).collect()
+    }
+
+    /// The weights that the online sites have announced. `online` and `weights` go by enrolment numbers.
+    pub(crate) fn declared_weights(
+        &self,
+        roster: &Roster,
+        now: Time,
+        online: impl Fn(u32) -> bool,
+        weights: &[Option<u32>],
+    ) -> SiteWeights {
+        let present = self.sites_in_good_standing(roster, now).filter(|(_, site)| online(site.number));
+        let declared =
+            present.filter_map(|(name, site)| Some((name.clone(), (*weights.get(site.number as usize)?)?)));
+        self.within_charter(declared.collect(), roster, now)
+    }
+
+    /// The teams that these sites would add now. Only the first teams can be [`Unfit`].
+    pub(crate) fn new_teams(
+        &self,
+        present: &SiteWeights,
+        roster: &Roster,
+        now: Time,
+    ) -> Result<Vec<Team>, Unfit> {
+        let Some(rule) = self.charter.body.team_rule() else { return Ok(Vec::new()) };
+        if self.teams().is_empty() && present.len() < self.settings().quorum as usize {
+            return Err(Unfit::TooFew);
+        }
+        self.teams.new_teams(&rule, present, self.expected_sites(roster, now).len())
+    }
+
+    /// Each replica cuts the teams itself. The leader only says who is there, and with what weight.
+    pub(super) fn form_teams(&mut self, present: SiteWeights, shared: &mut Shared) -> Outcome {
+        let (roster, now) = (&*shared.roster, shared.audit.at);
+        match self.new_teams(&self.within_charter(present, roster, now), roster, now) {
+            Ok(teams) if !teams.is_empty() && self.wants_round() => {
+                self.teams.add(teams, shared.audit);
+                Outcome::Done
+            }
+            _ => Outcome::NoOp,
+        }
+    }
+
+    pub(super) fn order_teams(&mut self, by: &Name, audit: &mut Audit) -> Result<(), Rejection> {
+        if !self.charter.body.has_teams() {
+            return Err(Rejection::NoTeams);
+        }
+        if self.awaits_first_teams() && !self.teams.is_forming_ordered {
+            self.teams.is_forming_ordered = true;
+            audit.record(Event::TeamsOrdered { by: by.clone() });
+        }
+        Ok(())
+    }
+
+    pub(crate) fn inherit_teams(&mut self, earlier: Option<(Name, Teams)>) {
+        self.teams.inherited = earlier;
+    }
+
+    /// Learns from the idle sites of a round that has ended, in an abort for this reason or else with a version.
+    pub(super) fn note_idle_sites(&mut self, ended: &Round, abort: Option<AbortReason>) {
+        let Some(rule) = self.charter.body.team_rule().filter(|_| !ended.invitation().is_scoring) else {
+            return;
+        };
+        let (idle, idleness) = (ended.idle.clone(), &mut self.teams.idleness);
+        match abort {
+            None => idleness.note_saved(idle),
+            Some(AbortReason::SomeIdle | AbortReason::TooFewMoved | AbortReason::OneSiteOutweighs)
+                if ended.stage() == Stage::Reports =>
+            {
+                idleness.note_kept_closed()
+            }
+            Some(_) => idleness.note_aborted(idle, ended.has_mover(), &rule, &self.teams.teams),
+        }
+    }
+
+    /// Keeps the study's sites that are in good standing, and holds their weights to the charter.
+    fn within_charter(&self, sites: SiteWeights, roster: &Roster, now: Time) -> SiteWeights {
+        let charter = &self.charter.body;
+        let weigh = |(name, _): (&Name, _)| match *sites.get(name)? {
+            0 => charter.may_only_score(name).then(|| (name.clone(), 0)),
+            weight => Some((name.clone(), charter.weight_of(weight.into()))),
+        };
+        self.sites_in_good_standing(roster, now).filter_map(weigh).collect()
+    }
+}
