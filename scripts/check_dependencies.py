@@ -48,7 +48,8 @@ NOT_IN_CORE = {"async-io", "async-std", "http", "hyper", "mio", "reqwest", "smol
 ONLY_USERS = {
     "opendp": {"wardround-gaussian"},
     "wardround-gaussian": {"wardround-site"},
-    "wardround-legacy": {"wardround-audit", "wardround-migration", "wardround-site"},
+    "wardround-legacy": {"wardround-audit", "wardround-legacy-0-5", "wardround-migration", "wardround-site"},
+    "wardround-legacy-0-5": {"wardround-audit", "wardround-migration", "wardround-site", "wardround-upgrade"},
 }
 
 

@@ -51,7 +51,7 @@ impl Maker {
     }
 
     /// Calls `make` for as long as that brings new variants, and at least once.
-    pub(crate) fn repeat<T>(&mut self, make: impl Fn(&mut Self) -> T) -> Vec<T> {
+    pub fn repeat<T>(&mut self, make: impl Fn(&mut Self) -> T) -> Vec<T> {
         let mut values = vec![make(self)];
         loop {
             let (before, value) = (self.variants_made, make(self));

@@ -154,6 +154,7 @@ fn peer_messages() -> Samples {
 fn log_and_snapshot() -> Samples {
     let mut samples = Samples::new("log-and-snapshot", formats().range());
     samples
+        .frozen_before(10, &["Rejection", "Outcome", "Decision", "Entry", "Ledger", "backup"])
         .binary::<Rejection>("Rejection")
         .binary::<Outcome>("Outcome")
         .binary::<Decision>("Decision")
@@ -161,8 +162,7 @@ fn log_and_snapshot() -> Samples {
         .json::<wardround_replica::admission::Milestone>("Milestone")
         .json::<wardround_replica::admission::Record>("Record")
         .binary::<Ledger>("Ledger")
-        .binary::<Snapshot>("backup")
-        .ledgers(&["Ledger", "backup"]);
+        .binary::<Snapshot>("backup");
     samples
 }
 
@@ -245,7 +245,8 @@ fn documents() -> Samples {
         }
     };
     samples
-        .frozen_before(8, &["audit line", "audit event", "wardround upload v1"])
+        .frozen_before(10, &["audit line", "audit event", "wardround upload v1", "wardround upload proof v1"])
+        .frozen_before(10, &["wardround charter v2", "wardround retry waiver v1", "wardround cap permit v1"])
         .json_from("audit line", about_a_study.map(as_a_line))
         .json_from("audit event", about_the_alliance)
         .json::<Receipt>("Receipt")

@@ -90,6 +90,9 @@ impl Histories {
                 if event == Event::Alliance(AllianceEvent::ClusterRestored) {
                     self.by_study.values_mut().for_each(History::note_restore);
                 }
+                if matches!(event, Event::Alliance(AllianceEvent::Upgraded { format: 10.. })) {
+                    self.by_study.values_mut().for_each(History::end_inquests);
+                }
                 self.by_study.entry(study).or_default().follow(at, &event);
             }
             Ok(Logged::Retired(Retired { study, event: RetiredEvent::Convicted { round, .. }, .. })) => {
@@ -112,8 +115,12 @@ impl Histories {
 impl History {
     /// A backup leaves the open inquests out. And the round numbers jump, so the chart of the rounds begins again.
     fn note_restore(&mut self) {
-        self.inquests.iter_mut().for_each(|inquest| inquest.open = false);
+        self.end_inquests();
         self.rounds.clear();
+    }
+
+    fn end_inquests(&mut self) {
+        self.inquests.iter_mut().for_each(|inquest| inquest.open = false);
     }
 
     fn follow(&mut self, at: Time, event: &Event) {

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use wardround_identity::{Digest, Kit, Name};
-use wardround_ledger::{Ledger, import};
+use wardround_legacy_0_5::ledger::{Ledger, import};
 
 use crate::convert;
 use crate::old_log::Membership;
@@ -83,7 +83,7 @@ fn make_seed(reports: &[&Report], kit: &Kit) -> Result<Seed> {
     let alliance = convert::alliance(old)?;
     let files = reports.iter().flat_map(|report| &report.files).copied().collect();
     let (from_format, studies) = (alliance.from_format, summarize(&alliance, &files)?);
-    let (ledger, lines) = Ledger::import(alliance, &authority);
+    let (ledger, lines) = Ledger::import(alliance, &wardround_upgrade::old_authority(&authority));
     audit.lines.extend(lines);
     // In the middle of a change, Raft may go over to the next voters, since they had every model before it began.
     let voters = best.membership.electorates.last().cloned().unwrap_or_default();

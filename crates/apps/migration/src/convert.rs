@@ -1,4 +1,4 @@
-//! Turns the old ledger into the data from which today's starts. No other code knows both.
+//! Turns the old ledger into the data from which release 0.4.0's starts. Both are frozen, and so is this.
 //!
 //! What is not named here ends with the migration: the rounds under way, the open inquests with their debts and strikes,
 //! strict mode, the search for a sender of garbage, the packing of tensors, and the count of failed attempts at the next
@@ -8,9 +8,9 @@ use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use wardround_identity::Signed;
-use wardround_ledger::import;
 use wardround_legacy::ledger as old;
-use wardround_protocol::{Charter, EncodingStatus, RepeatedRound, UploadSize};
+use wardround_legacy_0_5::ledger::import;
+use wardround_legacy_0_5::protocol::{Charter, EncodingStatus, RepeatedRound, UploadSize};
 
 use crate::clipping::OldClipping;
 
@@ -109,18 +109,18 @@ fn encoding_status(old: &old::Study) -> EncodingStatus {
 fn opened_sums(old: &old::Study) -> Result<import::OpenedSums> {
     let eras = old.opened_sums.eras.iter().map(|era| {
         let clipping: Option<OldClipping> = by_field_names(&era.clipping)?;
+        let can_be_repeated = !clipping.as_ref().is_some_and(OldClipping::may_have_cut_a_tensor);
         Ok(import::Era {
             opened: by_field_names(&era.opened)?,
+            outdated: if can_be_repeated { era.outdated } else { era.opened.len() as u32 },
+            weights: era.weights.clone(),
             clipping: clipping.as_ref().map(OldClipping::converted),
-            was_trained_on: !era.opened.is_empty(),
-            was_scored: false,
-            is_still: false,
+            exempt: by_field_names(&era.exempt)?,
         })
     });
     Ok(import::OpenedSums {
         lineage: old.opened_sums.lineage.clone(),
         eras: eras.collect::<Result<_>>()?,
-        last_learned: Default::default(),
         restored_at: old.opened_sums.restored_at,
     })
 }

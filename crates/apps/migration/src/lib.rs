@@ -4,7 +4,7 @@
 //!
 //! 1. Each stopped node's [`Folder`] is *held*, so that no release can start on it, and gives a [`Report`].
 //! 2. From all the reports, `choice` picks the log that Raft would have elected, and `replay` applies it with the frozen
-//!    ledger. `convert` turns that ledger into today's. Together that is the *seed*.
+//!    ledger. `convert` turns that ledger into one of format 8, which the nodes upgrade when they start. That is the *seed*.
 //! 3. Each folder stores the seed, and only then gives up its old log.
 //!
 //! Step 2 gives the same bytes on every machine. A folder that has the seed reports it, and others take it as it is.

@@ -9,7 +9,7 @@ use wardround_merkle::{Frontier, Hash};
 /// It holds no share and no sum.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Seed {
-    /// Today's ledger, encoded.
+    /// The ledger in format 8, encoded.
     pub snapshot: Vec<u8>,
     /// The nodes that follow the log without a vote.
     pub learners: BTreeSet<u64>,

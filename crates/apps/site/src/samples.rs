@@ -37,7 +37,7 @@ fn samples() {
     };
     let mut samples = Samples::new("site-state", STATE_FORMATS.range());
     samples
-        .frozen_before(3, &["memory"])
+        .frozen_before(4, &["memory"])
         .binary::<(Owner, Memory)>("memory")
         .json_from("activity", acts.map(as_an_entry))
         .json::<record::Line>("budget line")

@@ -11,3 +11,8 @@ pub(crate) fn read_line(input: &mut impl BufRead, line: &mut Vec<u8>) -> io::Res
     input.take(Line::MAX_BYTES as u64 + 1).read_until(b'\n', line)?;
     Ok(line.pop_if(|byte| *byte == b'\n').is_some())
 }
+
+/// Whether this line of an export only stands for one that its reader may not see.
+pub fn is_withheld(line: &[u8]) -> bool {
+    line.starts_with(br#"{"kind":"withheld","#)
+}

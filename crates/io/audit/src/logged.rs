@@ -1,14 +1,15 @@
 //! The one way to read a line of the audit log, whichever release wrote it.
 //!
-//! A migrated log begins with the lines of release 0.2.0 or 0.3.0. No JSON key ever changes its meaning, so today's types
+//! An upgraded log begins with the lines of earlier releases. No JSON key ever changes its meaning, so today's types
 //! read most of those as they are. The frozen types read the others, which are then translated here. If you change
-//! [`Event`](wardround_protocol::Event) so that some old line no longer reads, the test below fails until `translate` has an arm for it.
+//! [`Event`](wardround_protocol::Event) so that some old line no longer reads, the test below fails until it has an arm here.
 
 use wardround_identity::{Name, Time};
-use wardround_legacy::protocol as old;
+use wardround_legacy::protocol as v0_3;
+use wardround_legacy_0_5::protocol as v0_5;
 use wardround_protocol::Line;
 
-use crate::withhold::is_withheld;
+use crate::line::is_withheld;
 
 /// What a line says. This is for showing and counting, and proves nothing: only [`verify`](crate::verify()) does.
 #[derive(Clone, Debug, PartialEq)]
@@ -23,6 +24,7 @@ pub enum Logged {
 /// A line that only an earlier release could write.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Retired {
+    pub seq: u64,
     pub at: Time,
     pub study: Option<Name>,
     pub event: RetiredEvent,
@@ -35,11 +37,20 @@ pub enum RetiredEvent {
     RetryDeadlinePassed {
         sites: Vec<Name>,
     },
+    /// A waiver of the retry rule, which releases up to 0.5.0 had, named these sites.
+    RetryAllowed {
+        sites: Vec<Name>,
+    },
+    /// That rule aborted a round.
+    AbortedByRetryRule {
+        round: u64,
+    },
     /// A conviction whose evidence today's types cannot hold.
     Convicted {
         round: u64,
         site: Name,
     },
+    FormatRaised,
     Other,
 }
 
@@ -51,7 +62,10 @@ impl Logged {
         }
         match serde_json::from_slice::<Line>(text) {
             Ok(line) => Ok(Self::Line(Box::new(Line { authorship: None, ..line }))),
-            Err(error) => translate(serde_json::from_slice(text).or(Err(error))?),
+            Err(error) => serde_json::from_slice(text)
+                .and_then(translate_0_5)
+                .or_else(|_| serde_json::from_slice(text).and_then(translate_0_3))
+                .or(Err(error)),
         }
     }
 
@@ -68,28 +82,51 @@ impl Logged {
     }
 }
 
-fn translate(old::Line { seq, at, study, event, salt, proof: _ }: old::Line) -> serde_json::Result<Logged> {
-    let retired = |event| Ok(Logged::Retired(Retired { at, study: study.clone(), event }));
+fn translate_0_5(v0_5::Line { seq, at, study, event, salt, .. }: v0_5::Line) -> serde_json::Result<Logged> {
+    use v0_5::Event::*;
     let event = match event {
-        old::Event::RetryDeadlinePassed { sites } => {
-            return retired(RetiredEvent::RetryDeadlinePassed { sites });
+        RetryAllowed { waiver, .. } => {
+            RetiredEvent::RetryAllowed { sites: waiver.body.sites.into_iter().collect() }
         }
-        old::Event::Convicted { site, conviction } => {
-            return retired(RetiredEvent::Convicted { round: conviction.round, site });
-        }
-        old::Event::RetryDeadlineRestarted
-        | old::Event::Recalibrated { .. }
-        | old::Event::Spoiled { .. }
-        | old::Event::Strict { .. }
-        | old::Event::Understated { .. }
-        | old::Event::SpotCheckRequested { .. }
-        | old::Event::InquestOpened { .. }
-        | old::Event::Excused { .. }
-        | old::Event::Alliance(old::AllianceEvent::FormatRaised { .. }) => {
-            return retired(RetiredEvent::Other);
-        }
-        unchanged => serde_json::from_slice(&serde_json::to_vec(&unchanged)?)?,
+        Aborted { round, reason: v0_5::AbortReason::RetryRule } => RetiredEvent::AbortedByRetryRule { round },
+        Convicted { site, conviction } => RetiredEvent::Convicted { round: conviction.round, site },
+        CapAllowed { .. } | CapLowered { .. } | CapRaised { .. } | CapRestored { .. } => RetiredEvent::Other,
+        unchanged => return in_todays_terms(seq, at, study, &unchanged, salt),
     };
+    Ok(Logged::Retired(Retired { seq, at, study, event }))
+}
+
+fn translate_0_3(v0_3::Line { seq, at, study, event, salt, .. }: v0_3::Line) -> serde_json::Result<Logged> {
+    use v0_3::Event::*;
+    let event = match event {
+        RetryDeadlinePassed { sites } => RetiredEvent::RetryDeadlinePassed { sites },
+        RetryAllowed { waiver, .. } => {
+            RetiredEvent::RetryAllowed { sites: waiver.body.sites.into_iter().collect() }
+        }
+        Aborted { round, reason: v0_3::AbortReason::RetryRule } => RetiredEvent::AbortedByRetryRule { round },
+        Convicted { site, conviction } => RetiredEvent::Convicted { round: conviction.round, site },
+        Alliance(v0_3::AllianceEvent::FormatRaised { .. }) => RetiredEvent::FormatRaised,
+        RetryDeadlineRestarted
+        | Recalibrated { .. }
+        | Spoiled { .. }
+        | Strict { .. }
+        | Understated { .. }
+        | SpotCheckRequested { .. }
+        | InquestOpened { .. }
+        | Excused { .. } => RetiredEvent::Other,
+        unchanged => return in_todays_terms(seq, at, study, &unchanged, salt),
+    };
+    Ok(Logged::Retired(Retired { seq, at, study, event }))
+}
+
+fn in_todays_terms(
+    seq: u64,
+    at: Time,
+    study: Option<Name>,
+    event: &impl serde::Serialize,
+    salt: Option<String>,
+) -> serde_json::Result<Logged> {
+    let event = serde_json::from_slice(&serde_json::to_vec(event)?)?;
     Ok(Logged::Line(Box::new(Line { seq, at, study, event, authorship: None, salt })))
 }
 
@@ -122,10 +159,16 @@ mod tests {
         assert_eq!(
             Vec::from_iter(retired),
             [
+                "aborted",
+                "cap_allowed",
+                "cap_lowered",
+                "cap_raised",
+                "cap_restored",
                 "convicted",
                 "excused",
                 "format_raised",
                 "inquest_opened",
+                "retry_allowed",
                 "retry_deadline_passed",
                 "retry_deadline_restarted",
                 "spoiled",

@@ -1,8 +1,10 @@
 //! Which sites may read a line: those of its study, and those that need it to verify their own studies.
 
 use wardround_identity::{Name, Role};
-use wardround_legacy::protocol as old;
+
 use wardround_protocol::{AllianceEvent, Event, Line};
+
+use crate::logged::{Logged, Retired, RetiredEvent};
 
 pub(crate) enum Readers {
     SitesOf(Name),
@@ -22,9 +24,10 @@ pub(crate) struct Heading {
 
 impl Heading {
     pub fn of(text: &[u8]) -> serde_json::Result<Self> {
-        match serde_json::from_slice(text) {
-            Ok(line) => Ok(Self::of_line(line)),
-            Err(error) => serde_json::from_slice(text).map(Self::of_old_line).or(Err(error)),
+        match Logged::read(text)? {
+            Logged::Line(line) => Ok(Self::of_line(*line)),
+            Logged::Retired(line) => Ok(Self::of_retired_line(line)),
+            Logged::Withheld => Err(serde::de::Error::custom("the line is withheld already")),
         }
     }
 
@@ -39,24 +42,14 @@ impl Heading {
         Self { seq, readers, convicted }
     }
 
-    /// The same as release 0.3.0 decided it. The frozen rules need those very lines, also of kinds that are retired.
-    fn of_old_line(old::Line { seq, study, event, .. }: old::Line) -> Self {
-        use old::AllianceEvent::*;
-        use old::Event::{Alliance, Convicted, Refused};
+    /// The same as its release decided it, since the frozen rules need those very lines.
+    fn of_retired_line(Retired { seq, study, event, .. }: Retired) -> Self {
         let readers = match (study, &event) {
             (Some(study), _) => Readers::SitesOf(study),
-            (None, Alliance(Enrolled { site, .. } | Revoked { site, .. } | Reinstated { site, .. })) => {
-                Readers::PeersOf(site.clone())
-            }
-            (
-                None,
-                Alliance(Checkpoint { .. } | KeyRotated { .. } | Founded { .. } | FormatRaised { .. }),
-            )
-            | (None, Alliance(ClusterRestored | RestoredClusterFormed)) => Readers::EverySite,
-            (None, Refused { site: Some(site), .. }) => Readers::Site(site.clone()),
+            (None, RetiredEvent::FormatRaised) => Readers::EverySite,
             (None, _) => Readers::NoSite,
         };
-        let convicted = if let Convicted { site, .. } = event { Some(site) } else { None };
+        let convicted = if let RetiredEvent::Convicted { site, .. } = event { Some(site) } else { None };
         Self { seq, readers, convicted }
     }
 }

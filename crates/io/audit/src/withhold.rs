@@ -31,11 +31,6 @@ pub(crate) struct Withheld {
     pub convicted: Option<Name>,
 }
 
-/// Whether this line of an export only stands for one that its reader may not see.
-pub fn is_withheld(line: &[u8]) -> bool {
-    line.starts_with(br#"{"kind":"withheld","#)
-}
-
 impl SiteView {
     /// `page` is whole lines of the log. The result has one line for each.
     pub fn of(&self, page: &[u8]) -> io::Result<Vec<u8>> {

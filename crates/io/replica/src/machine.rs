@@ -64,6 +64,12 @@ pub trait Machine: Send + Sync + 'static {
     /// and is the same on every node.
     fn apply(&self, place: Place, command: Self::Command) -> io::Result<Self::Outcome>;
 
+    /// Is shown each command's bytes first. If an earlier release wrote them, it applies them and returns true, so that
+    /// [`Self::apply`] is not called. Nobody waits for the outcome of such a command.
+    fn apply_if_old(&self, _place: Place, _command: &[u8]) -> io::Result<bool> {
+        Ok(false)
+    }
+
     /// Called after the last command of each entry.
     fn after_entry(&self) {}
 
@@ -101,6 +107,9 @@ impl<M: Machine> ByteMachine for M {
     }
 
     fn apply(&self, place: Place, command: &[u8]) -> io::Result<Bytes> {
+        if self.apply_if_old(place, command)? {
+            return Ok(Bytes::new());
+        }
         let command = decode(command).map_err(|error| {
             let index = place.index;
             io::Error::other(format!(

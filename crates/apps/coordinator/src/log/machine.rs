@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 use tracing::{error, warn};
 use wardround_audit::{AuditStore, Damage, Damaged, Forgotten, Rewound};
 use wardround_disk::Disk;
-use wardround_identity::{ClusterKey, Digest, Kit, Name, Role, Rotation, Signed};
+use wardround_identity::{ClusterKey, Digest, Kit, Name, Role, Rotation, Signed, codec};
 use wardround_ledger::{Applied, Authority, Command, Cursors, Entry, Ledger, Outcome};
 use wardround_merkle::Frontier;
 use wardround_net::blocking;
@@ -21,6 +21,7 @@ use wardround_protocol::ClusterConfig;
 use wardround_protocol::release::formats;
 use wardround_replica::admission::Verdict;
 use wardround_replica::{Logs, Place};
+use wardround_upgrade::OldLedger;
 
 use crate::log::incoming_lines::IncomingLines;
 use crate::peers::Peers;
@@ -61,6 +62,9 @@ pub struct Machine {
     /// that hangs does not stop everyone who reads the ledger.
     lines_stored: watch::Sender<u64>,
     ledger: RwLock<Ledger>,
+    /// Takes the entries of an earlier release, until the upgrade. Meanwhile `ledger` only [stands in](OldLedger::stand_in)
+    /// for it. A new node has one too, since it may be sent a log from its beginning.
+    old_ledger: parking_lot::Mutex<Option<OldLedger>>,
     /// Whether the store has been cut back to the ledger since this process started.
     aligned: AtomicBool,
     /// The studies that the entry being applied has changed so far. `None` stands for any.
@@ -102,6 +106,7 @@ impl Machine {
             disk,
             lines_stored: watch::Sender::default(),
             ledger: RwLock::default(),
+            old_ledger: Some(OldLedger::default()).into(),
             aligned: AtomicBool::new(false),
             changed: Default::default(),
             may_be_pardoned: Default::default(),
@@ -265,6 +270,43 @@ impl Machine {
         self.removed.mark(cluster_config)
     }
 
+    /// Applies one entry by `change`, and stores what follows from that. `study` is the only one that it changes, if known.
+    fn change_ledger(
+        &self,
+        place: Place,
+        study: Option<Digest>,
+        is_own_join: bool,
+        change: impl FnOnce(&mut Ledger, &Authority) -> anyhow::Result<Applied>,
+    ) -> io::Result<Outcome> {
+        if !self.aligned.swap(true, Ordering::Relaxed) {
+            // There was no snapshot, so the log is replayed from its beginning.
+            let _nothing_to_fetch = self.audit.rewind(&Frontier::default())?;
+        }
+        let mut ledger = self.ledger.write();
+        let revoked_before = ledger.roster().revocation_counts();
+        let applied = change(&mut ledger, &self.authority.read()).map_err(|error| {
+            io::Error::other(format!("cannot apply command {} of the log: {error:#}", place.index))
+        })?;
+        let changes_revocations = ledger.roster().revocation_counts() != revoked_before;
+        self.follow_rotation(&ledger)?;
+        self.shut_out_removed(ledger.cluster_config())?;
+        let (lines, replicas) = (ledger.audit_frontier().size(), ledger.cluster_config().replicas.clone());
+        drop(ledger);
+        let milestones = &self.peers.cluster_id().milestones;
+        if let Some(id) = self.peers.cluster_id().own()
+            && (!applied.lines.is_empty() || is_own_join && milestones.is_kit_new_to(&id))
+        {
+            milestones.note(&self.kit, id, place, replicas);
+        }
+        if changes_revocations {
+            self.note_revocations();
+        }
+        self.audit.append(&applied.lines)?;
+        send_if_different(&self.lines_stored, lines);
+        self.changed.lock().insert(study);
+        Ok(applied.outcome)
+    }
+
     fn note_revocations(&self) {
         let ledger = self.ledger();
         let roster = ledger.roster();
@@ -326,42 +368,46 @@ impl wardround_replica::Machine for Machine {
         Ok(may_start)
     }
 
+    fn apply_if_old(&self, place: Place, entry: &[u8]) -> io::Result<bool> {
+        let mut old_ledger = self.old_ledger.lock();
+        let is_old = codec::decode_start(entry) != Ok(u64::from(formats().newest));
+        let Some(old) = old_ledger.as_mut().filter(|_| is_old) else { return Ok(false) };
+        self.change_ledger(place, None, false, |ledger, authority| {
+            let lines = old.apply(entry, authority)?;
+            *ledger = old.stand_in()?;
+            Ok(Applied { outcome: Outcome::Done, lines })
+        })?;
+        Ok(true)
+    }
+
     fn apply(&self, place: Place, entry: Entry) -> io::Result<Outcome> {
-        if !self.aligned.swap(true, Ordering::Relaxed) {
-            // There was no snapshot, so the log is replayed from its beginning.
-            let _nothing_to_fetch = self.audit.rewind(&Frontier::default())?;
-        }
         if is_planted(Bug::SkippedEntry) && rand::random_bool(0.01) {
             return Ok(Outcome::NoOp);
         }
         let study = entry.command.only_study();
         let is_own_join = matches!(entry.command, Command::Join { boot_id, .. } if self.kit.role() == Role::Node { id: boot_id.node });
-        let mut ledger = self.ledger.write();
-        let observed = self.observer.as_ref().map(|observer| (observer, entry.clone()));
-        let revoked_before = ledger.roster().revocation_counts();
-        ledger.enter_history(place.history());
-        let applied = ledger.apply(&self.authority.read(), entry);
-        let changes_revocations = ledger.roster().revocation_counts() != revoked_before;
-        self.follow_rotation(&ledger)?;
-        self.shut_out_removed(ledger.cluster_config())?;
-        if let Some((observer, entry)) = observed {
-            observer.applied(place.index, entry, &applied, &ledger);
-        }
-        let (lines, replicas) = (ledger.audit_frontier().size(), ledger.cluster_config().replicas.clone());
-        drop(ledger);
-        let milestones = &self.peers.cluster_id().milestones;
-        if let Some(id) = self.peers.cluster_id().own()
-            && (!applied.lines.is_empty() || is_own_join && milestones.is_kit_new_to(&id))
-        {
-            milestones.note(&self.kit, id, place, replicas);
-        }
-        if changes_revocations {
-            self.note_revocations();
-        }
-        self.audit.append(&applied.lines)?;
-        send_if_different(&self.lines_stored, lines);
-        self.changed.lock().insert(study);
-        Ok(applied.outcome)
+        let mut old_ledger = self.old_ledger.lock();
+        self.change_ledger(place, study, is_own_join, |ledger, authority| {
+            let observed = self.observer.as_ref().map(|observer| (observer, entry.clone()));
+            ledger.enter_history(place.history());
+            let applied = match (old_ledger.take().filter(OldLedger::has_formed), &entry.command) {
+                (None, _) => ledger.apply(authority, entry),
+                (Some(old), Command::Upgrade { at_target }) => {
+                    let lines;
+                    (*ledger, lines) = old.upgrade(at_target, entry.at, authority)?;
+                    ledger.enter_history(place.history());
+                    Applied { outcome: Outcome::Done, lines }
+                }
+                (old, _) => {
+                    *old_ledger = old;
+                    Applied { outcome: Outcome::NotKept, lines: Vec::new() }
+                }
+            };
+            if let Some((observer, entry)) = observed {
+                observer.applied(place.index, entry, &applied, ledger);
+            }
+            Ok(applied)
+        })
     }
 
     /// Nobody is woken sooner, so a site hears of all that one entry does in one answer.
@@ -372,11 +418,12 @@ impl wardround_replica::Machine for Machine {
 
     fn snapshot(&self) -> io::Result<Vec<u8>> {
         self.audit.sync()?;
-        Ok(self.ledger().to_snapshot())
+        let old = self.old_ledger.lock().as_ref().map(OldLedger::to_snapshot);
+        Ok(old.unwrap_or_else(|| self.ledger().to_snapshot()))
     }
 
     async fn prepare_to_restore(&self, snapshot: &[u8]) -> io::Result<()> {
-        let ledger = format::read_snapshot(snapshot)?;
+        let (ledger, _) = format::read_snapshot(snapshot)?;
         // A node that the snapshot shows as removed is not asked for lines.
         self.shut_out_removed(ledger.cluster_config())?;
         let size = ledger.audit_frontier().size();
@@ -392,7 +439,7 @@ impl wardround_replica::Machine for Machine {
     }
 
     async fn restore(&self, snapshot: &[u8]) -> io::Result<()> {
-        let ledger = format::read_snapshot(snapshot)?;
+        let (ledger, old_ledger) = format::read_snapshot(snapshot)?;
         // This comes before the lines, which peers can read as soon as they are stored.
         self.shut_out_removed(ledger.cluster_config())?;
         self.fetch_audit_up_to(ledger.audit_frontier()).await?;
@@ -406,6 +453,7 @@ impl wardround_replica::Machine for Machine {
         self.follow_rotation(&ledger)?;
         *current = ledger;
         drop(current);
+        *self.old_ledger.lock() = old_ledger;
         self.announce(None);
         Ok(())
     }

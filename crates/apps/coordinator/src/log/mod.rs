@@ -8,7 +8,7 @@ pub(crate) mod incoming_lines;
 pub(crate) mod lifecycle;
 pub(crate) mod machine;
 mod tasks;
-
+pub(crate) mod upgrade;
 mod view;
 
 use std::ops::Deref;
@@ -50,7 +50,8 @@ impl Log {
         authorship: Option<Authorship>,
         command: Command,
     ) -> Result<Outcome, Unavailable> {
-        let mut outcomes = self.propose_entries(vec![Entry { at: self.now(), command, authorship }]).await?;
+        let mut outcomes =
+            self.propose_entries(vec![Entry { authorship, ..Entry::new(self.now(), command) }]).await?;
         outcomes.pop().ok_or(Unavailable::LeaderLost)
     }
 

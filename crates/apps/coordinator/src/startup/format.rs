@@ -7,6 +7,7 @@ use wardround_disk::Disk;
 use wardround_identity::codec;
 use wardround_ledger::Ledger;
 use wardround_protocol::release::formats;
+use wardround_upgrade::OldLedger;
 
 /// The format that a folder is marked with while `wardround migrate` has it. No release reads it.
 pub const MIGRATING: u32 = 9999;
@@ -36,13 +37,20 @@ pub fn check_unopened_folder(path: &Path) -> io::Result<()> {
     if disk.has_format() { check_folder(&disk) } else { Ok(()) }
 }
 
-/// Reads a snapshot. In every format it begins with that format's number.
-pub fn read_snapshot(snapshot: &[u8]) -> io::Result<Ledger> {
-    if let Some(format) = codec::decode_start(snapshot).map_err(io::Error::other)? {
-        check("the cluster", format)?;
-    }
-    Ledger::from_snapshot(snapshot)
-        .map_err(|error| io::Error::other(format!("a snapshot is unreadable: {error}")))
+/// Reads a snapshot. In every format it begins with that format's number. An earlier release's gives the old ledger too, and
+/// today's only stands in for it.
+pub fn read_snapshot(snapshot: &[u8]) -> io::Result<(Ledger, Option<OldLedger>)> {
+    let format: Option<u32> = codec::decode_start(snapshot).map_err(io::Error::other)?;
+    format.into_iter().try_for_each(|format| check("the cluster", format))?;
+    let read = || -> anyhow::Result<_> {
+        if format == Some(formats().newest) {
+            return Ok((Ledger::from_snapshot(snapshot)?, None));
+        }
+        // Until its cluster has formed, a ledger names no format and holds nothing that lasts.
+        let old = if format.is_some() { OldLedger::from_snapshot(snapshot)? } else { OldLedger::default() };
+        Ok((old.stand_in()?, Some(old)))
+    };
+    read().map_err(|error| io::Error::other(format!("a snapshot is unreadable: {error:#}")))
 }
 
 pub fn check(what: impl std::fmt::Display, format: u32) -> io::Result<()> {

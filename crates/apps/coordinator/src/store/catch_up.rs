@@ -24,6 +24,7 @@ use wardround_replica::Replica;
 use crate::log::Log;
 use crate::log::lifecycle::Lifecycle;
 use crate::log::machine::Machine;
+use crate::log::upgrade;
 
 use crate::peers::{FileList, Peers};
 use crate::store::files::Files;
@@ -247,10 +248,18 @@ impl CatchUp {
         loop {
             entries.mark_unchanged();
             let members = status.borrow_and_update().members.clone();
-            if !self.log.ledger().cluster_config().replicas.is_empty() {
+            let (is_founded, format) = {
+                let ledger = self.log.ledger();
+                (!ledger.cluster_config().replicas.is_empty(), ledger.format())
+            };
+            let is_old = format.is_some_and(|format| format < formats().newest);
+            if is_founded && !is_old {
                 return;
             }
-            if members.voters().contains(&self.log.boot_id.node) {
+            let is_voter = members.voters().contains(&self.log.boot_id.node);
+            if is_voter && is_old {
+                upgrade::propose(&self.log, &self.machine).await;
+            } else if is_voter {
                 let (replicas, aggregators) = (members.voters(), members.learners.clone());
                 // A proposal that fails has already waited for as long as an election takes.
                 _ = self

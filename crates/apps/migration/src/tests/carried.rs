@@ -4,6 +4,7 @@ use wardround_identity::Time;
 use wardround_protocol::Standing;
 
 use super::*;
+use crate::convert;
 
 #[tokio::test]
 async fn audit_lines_that_a_power_cut_took_from_every_node_come_back_byte_for_byte() {
@@ -64,4 +65,16 @@ async fn the_versions_the_budget_and_the_roster_are_those_of_the_old_audit_log()
             ledger.standings(None, Time(0)).into_iter().map(|(site, _, standing)| (site.clone(), standing));
         assert_eq!(BTreeMap::from_iter(found), standings);
     }
+}
+
+#[test]
+fn a_set_that_was_saved_in_format_6_is_outdated_and_its_waiver_is_used_up() {
+    let stored = Stored::unpack(FORMAT_6);
+    let (mut old, _) = stored.prepare(1, &[]).log().unwrap().replay(&stored.kit(1)).unwrap();
+    let first = &mut old.studies.iter_mut().next().unwrap().opened_sums.eras[0];
+    first.exempt = first.opened[0].clone();
+    let alliance = convert::alliance(old).unwrap();
+    let first = &alliance.studies[0].opened_sums.eras[0];
+    assert_eq!((first.opened.len(), first.outdated), (1, 1));
+    assert_eq!(first.exempt.len(), 0);
 }

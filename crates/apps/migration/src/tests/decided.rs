@@ -2,7 +2,7 @@
 
 use serde_json::json;
 use wardround_identity::{Name, Root, Time};
-use wardround_ledger::{Authority, Command, Decision, Entry, Outcome, Study};
+use wardround_ledger::{Command, Decision, Entry, Outcome, Study};
 use wardround_legacy::ledger as old;
 use wardround_plan::{Clipping, Forecast};
 use wardround_protocol::{Act, Authorship, Operation, Order, Restoration, Standing, Steering};
@@ -102,8 +102,11 @@ impl Migrated {
         let authority = wardround_coordinator::seed::authority(&stored.kit(1), old.rotation()).unwrap();
         let alliance = convert::alliance(old).unwrap();
         let at = alliance.last_line_at;
-        let snapshot = Ledger::import(alliance, &authority).0.to_snapshot();
-        Self { stored, ledger: Ledger::from_snapshot(&snapshot).unwrap(), authority, study, at }
+        let (old, _) = wardround_legacy_0_5::ledger::Ledger::import(
+            alliance,
+            &wardround_upgrade::old_authority(&authority),
+        );
+        Self { stored, ledger: upgraded(&old.to_snapshot(), &authority), authority, study, at }
     }
 
     fn with_version_1_spoiled(is_accepted: bool) -> Self {

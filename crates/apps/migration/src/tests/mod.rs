@@ -14,7 +14,8 @@ use anyhow::Result;
 use tempfile::TempDir;
 use wardround_disk::Disk;
 use wardround_identity::{Kit, Name};
-use wardround_ledger::Ledger;
+use wardround_ledger::{Authority, Ledger};
+use wardround_upgrade::OldLedger;
 
 use crate::{Folder, Report, Summary};
 
@@ -28,6 +29,12 @@ const ALL: [u64; 3] = [1, 2, 3];
 
 fn name(text: &str) -> Name {
     text.parse().unwrap()
+}
+
+fn upgraded(snapshot: &[u8], authority: &Authority) -> Ledger {
+    let old = OldLedger::from_snapshot(snapshot).unwrap();
+    let at = old.0.audit.last_at;
+    old.upgrade(&[], at, authority).unwrap().0
 }
 
 /// An unpacked alliance.
@@ -94,9 +101,14 @@ impl Stored {
         fs::write(self.data(node).join("audit/audit.jsonl"), kept).unwrap();
     }
 
-    /// The ledger with which a migrated node starts.
+    /// The ledger with which a migrated node goes on, once it has upgraded.
     fn ledger(&self, node: u64) -> Ledger {
-        Ledger::from_snapshot(&self.prepare(node, &[]).seed().unwrap().snapshot).unwrap()
+        let snapshot = self.prepare(node, &[]).seed().unwrap().snapshot.clone();
+        let rotation = OldLedger::from_snapshot(&snapshot).unwrap().0.rotation;
+        upgraded(
+            &snapshot,
+            &wardround_coordinator::seed::authority(&self.kit(node), rotation.as_ref()).unwrap(),
+        )
     }
 
     /// All the files of a data folder that are not hidden.

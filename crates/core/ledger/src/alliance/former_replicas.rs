@@ -16,7 +16,7 @@ type Replicas = BTreeSet<u64>;
 
 /// Each former set of which more than half are still replicas. The recovery gate copes with the loss of fewer.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct FormerReplicas(BTreeSet<Replicas>);
+pub struct FormerReplicas(BTreeSet<Replicas>);
 
 /// In a set of up to this many, a replica that restarts must hear every other. So the set cannot come back while one of
 /// them knows better, or is destroyed.

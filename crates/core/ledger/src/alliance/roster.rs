@@ -7,7 +7,6 @@ use wardround_identity::{Membership, Name, PublicKey, Role, Signed, Time};
 use wardround_protocol::{AllianceEvent, Conviction, Event, Refusal, RevokedInKit, Standing};
 
 use crate::alliance::audit::Audit;
-use crate::format::import;
 use crate::{KitRevocation, NodeId, Rejection};
 
 /// A site is its name: however many certificates it holds, it is enrolled, invited and counted once.
@@ -316,8 +315,20 @@ impl Roster {
     }
 }
 
-impl From<import::Roster> for Roster {
-    fn from(old: import::Roster) -> Self {
+/// The roster of an earlier release.
+pub struct ImportedRoster {
+    /// The sites' present memberships, in the order of first enrolment. A set of sites names them by their places here.
+    pub sites: Vec<Signed<Membership>>,
+    /// Every key that was ever enrolled.
+    pub keys: BTreeSet<PublicKey>,
+    pub revoked_sites: BTreeSet<Name>,
+    pub convicted_sites: BTreeSet<Name>,
+    pub revoked_staff: BTreeSet<(Role, Name)>,
+    pub revoked_nodes: BTreeSet<u64>,
+}
+
+impl From<ImportedRoster> for Roster {
+    fn from(old: ImportedRoster) -> Self {
         let sites = old.sites.into_iter().zip(0..);
         Self {
             sites: sites

@@ -15,6 +15,7 @@ use wardround_identity::{Digest, Membership, Name, Signed, Time};
 use wardround_model::{Metrics, Vote};
 use wardround_plan::{Forecast, RepeatCause};
 use wardround_proofs::{Layout, Limits, OpenedMasks};
+use wardround_protocol::release::Format;
 use wardround_protocol::{
     AbortReason, Authorship, Charter, Conviction, Edges, Operation, Refusal, RoundId, Settings, SiteMessage,
     SiteTimes, UploadSize, Version, WrongSecret,
@@ -26,6 +27,8 @@ use crate::{BootId, NodeId, ProvenUpload, ShareCheck};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Entry {
+    /// This field must stay the first. The entries of releases 0.4.0 and 0.5.0 begin with their time, a far greater number.
+    pub format: Format,
     /// When the command was proposed, by the cluster's agreed time as its proposer knew it.
     pub at: Time,
     pub command: Command,
@@ -127,6 +130,11 @@ pub enum Command {
     },
     /// A replica has a `--validate` command. From here on, a leader without one saves no model.
     RequireValidation,
+    /// Turns the ledger of an earlier release into this one's, and does nothing to any other. A node joins only after it.
+    Upgrade {
+        /// The study and the version of each `target_reached` line in the audit log, if the cluster is in format 8.
+        at_target: Vec<(Option<Name>, u64)>,
+    },
 
     /// A node has found that no other study has the values of the model which this one is about to take up. By then, studies
     /// had taken up models so many times. See [`Studies::take_ups`](crate::Studies::take_ups).
@@ -146,7 +154,7 @@ pub enum Command {
 impl Entry {
     /// An entry that needs no signature.
     pub fn new(at: Time, command: Command) -> Self {
-        Self { at, command, authorship: None }
+        Self { format: Format::NEWEST, at, command, authorship: None }
     }
 }
 

@@ -14,7 +14,6 @@ use wardround_secagg::SiteSet;
 
 use crate::Roster;
 use crate::disclosure::runs::Runs;
-use crate::format::import;
 
 /// The record lasts as long as its study, and holds one bit for each enrolled site and opened sum. Steps in a row that are
 /// alike are stored once.
@@ -190,9 +189,33 @@ pub(crate) fn numbers<'a>(sites: impl IntoIterator<Item = &'a Name>, roster: &Ro
     sites.into_iter().filter_map(|site| Some(roster.get(site)?.number)).collect()
 }
 
-impl From<import::OpenedSums> for OpenedSums {
-    fn from(import::OpenedSums { lineage, eras, last_learned, restored_at }: import::OpenedSums) -> Self {
-        let era = |import::Era { opened, clipping, was_trained_on, was_scored, is_still }| Era {
+/// The record of an earlier release. It includes the sum of a round under way, if the holders had been asked to open it.
+pub struct ImportedSums {
+    /// For each of the study's versions, its index in `eras`.
+    pub lineage: Vec<u32>,
+    pub eras: Vec<ImportedEra>,
+    /// The clipping that the study learned for its last era.
+    pub last_learned: Clipping,
+    /// Set while the study waits for the root's waiver after a restore from a backup.
+    pub restored_at: Option<Time>,
+    pub model_taken_by: Option<Name>,
+}
+
+/// The sums that were opened on the models which lie equally many saved rounds from the first.
+pub struct ImportedEra {
+    pub opened: Vec<SiteSet>,
+    /// How the last of the sums was clipped.
+    pub clipping: Option<Clipping>,
+    /// Whether some of them had updates.
+    pub was_trained_on: bool,
+    pub was_scored: bool,
+    /// Whether its saved step was zero, like all its sums.
+    pub is_still: bool,
+}
+
+impl From<ImportedSums> for OpenedSums {
+    fn from(ImportedSums { lineage, eras, last_learned, restored_at, model_taken_by }: ImportedSums) -> Self {
+        let era = |ImportedEra { opened, clipping, was_trained_on, was_scored, is_still }| Era {
             opened,
             clipping,
             was_trained_on,
@@ -202,7 +225,14 @@ impl From<import::OpenedSums> for OpenedSums {
         };
         let setbacks =
             lineage.into_iter().enumerate().map(|(index, era)| index.wrapping_sub(era as usize)).collect();
-        Self { setbacks, eras: eras.into_iter().map(era).collect(), last_learned, restored_at, ..Self::new() }
+        Self {
+            setbacks,
+            eras: eras.into_iter().map(era).collect(),
+            last_learned,
+            restored_at,
+            model_taken_by,
+            ..Self::new()
+        }
     }
 }
 

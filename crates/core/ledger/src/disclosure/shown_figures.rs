@@ -9,7 +9,7 @@ use wardround_model::{Metrics, SiteMetrics};
 use crate::Roster;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct ShownFigures {
+pub struct ShownFigures {
     pooled: Figures<Extent>,
     /// For each site that shows its own figures, their numbers of records.
     own: BTreeMap<String, Figures<u64>>,
@@ -44,7 +44,7 @@ type Changes<T> = Vec<(Occasion, T)>;
 
 impl Extent {
     /// Figures of format 6 have no provenance, and are taken to cover every counted site.
-    pub fn of_each(metrics: &Metrics) -> BTreeMap<String, Self> {
+    pub(crate) fn of_each(metrics: &Metrics) -> BTreeMap<String, Self> {
         if metrics.provenance.is_none() {
             let values = [("loss", metrics.loss()), ("auroc", metrics.auroc()), ("auprc", metrics.auprc())];
             let named = metrics.named.iter().filter(|it| it.1.is_some()).map(|it| it.0.as_str());
@@ -59,35 +59,35 @@ impl Extent {
 }
 
 impl ShownFigures {
-    pub fn occasions(&self, version: u64) -> impl Iterator<Item = Occasion> {
+    pub(crate) fn occasions(&self, version: u64) -> impl Iterator<Item = Occasion> {
         let again = self.evaluated_twice.contains(&version).then_some(true);
         [false].into_iter().chain(again).map(move |is_again| Occasion { version, is_again })
     }
 
-    pub fn extent(&self, name: &str, occasion: Occasion) -> Option<Extent> {
+    pub(crate) fn extent(&self, name: &str, occasion: Occasion) -> Option<Extent> {
         value_at(self.pooled.get(name)?, occasion)?
     }
 
-    pub fn own_records(&self, site: &str, name: &str, occasion: Occasion) -> Option<u64> {
+    pub(crate) fn own_records(&self, site: &str, name: &str, occasion: Occasion) -> Option<u64> {
         value_at(self.own.get(site)?.get(name)?, occasion)?
     }
 
     /// The records behind this figure at each site that shows its own.
-    pub fn all_own_records(&self, name: &str, occasion: Occasion) -> BTreeMap<&String, u64> {
+    pub(crate) fn all_own_records(&self, name: &str, occasion: Occasion) -> BTreeMap<&String, u64> {
         self.own.keys().filter_map(|site| Some((site, self.own_records(site, name, occasion)?))).collect()
     }
 
-    pub fn was_blurred(&self, occasion: Occasion) -> bool {
+    pub(crate) fn was_blurred(&self, occasion: Occasion) -> bool {
         value_at(&self.blurred, occasion) == Some(true)
     }
 
     /// The last weight that each site had declared by then.
-    pub fn weights(&self, occasion: Occasion) -> impl Iterator<Item = (u32, u32)> {
+    pub(crate) fn weights(&self, occasion: Occasion) -> impl Iterator<Item = (u32, u32)> {
         self.weights.iter().filter_map(move |(&site, changes)| Some((site, value_at(changes, occasion)?)))
     }
 
     /// The sites that had another key then than they have in `keys`.
-    pub fn rekeyed(&self, occasion: Occasion, keys: &[(u32, [u8; 8])]) -> impl Iterator<Item = u32> {
+    pub(crate) fn rekeyed(&self, occasion: Occasion, keys: &[(u32, [u8; 8])]) -> impl Iterator<Item = u32> {
         let earlier = move |site| {
             let changes = self.keys.get(site)?;
             // Format 8 noted no keys, so the first that is known stands for those before.
@@ -96,7 +96,12 @@ impl ShownFigures {
         keys.iter().filter(move |(site, key)| earlier(site).is_some_and(|it| it != *key)).map(|it| it.0)
     }
 
-    pub fn note_sites(&mut self, occasion: Occasion, keys: &[(u32, [u8; 8])], weights: &BTreeMap<u32, u32>) {
+    pub(crate) fn note_sites(
+        &mut self,
+        occasion: Occasion,
+        keys: &[(u32, [u8; 8])],
+        weights: &BTreeMap<u32, u32>,
+    ) {
         for &(site, key) in keys {
             note_change(self.keys.entry(site).or_default(), occasion, key);
         }
@@ -106,7 +111,7 @@ impl ShownFigures {
     }
 
     /// `is_again` says that this version has had figures before, which stay in the audit log.
-    pub fn note(&mut self, version: u64, metrics: Option<&Metrics>, is_again: bool) {
+    pub(crate) fn note(&mut self, version: u64, metrics: Option<&Metrics>, is_again: bool) {
         let (occasion, none) = (Occasion { version, is_again }, Metrics::default());
         let metrics = metrics.unwrap_or(&none);
         self.evaluated_twice.extend(is_again.then_some(version));

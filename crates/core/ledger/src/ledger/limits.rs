@@ -21,6 +21,7 @@ const LINE_FRAME_BYTES: usize = 64 << 10;
 impl Entry {
     /// Rejects an entry that could stop the nodes which apply it.
     pub fn check_limits(&self) -> Result<(), Rejection> {
+        check_format(self.format.0).map_err(Rejection::BeyondLimits)?;
         // The line also holds the signature, in hexadecimal.
         let authorship_bytes =
             self.authorship.as_ref().map_or(0, |authorship| 2 * codec::encode(authorship).len());
@@ -105,7 +106,12 @@ fn check_operation(operation: &Operation) -> Result<(), String> {
 }
 
 fn check_format(format: u32) -> Result<(), String> {
-    formats().check(format).map_err(|unknown| format!("the data of such a cluster {unknown}"))
+    let newest = formats().newest;
+    if format == newest {
+        Ok(())
+    } else {
+        Err(format!("this release writes only format {newest}, and not {format}"))
+    }
 }
 
 /// Discards what is written, and fails once that is more than this many bytes.

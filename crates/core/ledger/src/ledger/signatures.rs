@@ -70,6 +70,7 @@ impl Ledger {
             Command::Site { .. }
             | Command::Join { .. }
             | Command::RequireValidation
+            | Command::Upgrade { .. }
             | Command::Compared { .. }
             | Command::RevokedInKit { .. }
             | Command::Batch(_)

@@ -47,6 +47,7 @@ impl Entry {
             | Command::FinishMove { .. }
             | Command::Archive { .. }
             | Command::RequireValidation
+            | Command::Upgrade { .. }
             | Command::Compared { .. }
             | Command::RevokedInKit { .. }
             | Command::Recall { .. } => false,

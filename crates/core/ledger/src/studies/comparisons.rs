@@ -15,7 +15,7 @@ pub(crate) struct Comparisons {
     /// For each study whose request is under way, the number of take-ups that its comparison has seen.
     seen: BTreeMap<Digest, u64>,
     /// Studies, each with the hash of another study's version that has the values of its first model.
-    same_values: BTreeSet<(Digest, Digest)>,
+    pub same_values: BTreeSet<(Digest, Digest)>,
 }
 
 impl Comparisons {

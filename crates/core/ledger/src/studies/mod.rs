@@ -25,7 +25,7 @@ pub struct Studies {
     indices: BTreeMap<Digest, usize>,
     pub(crate) comparisons: Comparisons,
     /// See [`Self::turn`].
-    turns: BTreeMap<Digest, u64>,
+    pub(crate) turns: BTreeMap<Digest, u64>,
 }
 
 /// Each study's cursor at one moment, by the digest of its charter.

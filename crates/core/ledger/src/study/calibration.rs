@@ -22,6 +22,7 @@ impl Calibration {
         Self {
             forecast: Forecast::with_clipping(old.clipping),
             status: old.encoding_status,
+            recently_clipped: old.recently_clipped,
             ..Self::default()
         }
     }

@@ -6,6 +6,7 @@ use wardround_protocol::{Event, Patience};
 
 use crate::Versions;
 use crate::alliance::audit::Audit;
+use crate::format::import;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Choice {
@@ -27,6 +28,16 @@ pub(crate) struct Winner {
 }
 
 impl Choice {
+    pub fn import(old: &import::Scores) -> Self {
+        let change = |&(version, figure)| (version, Winner { version, figure: Some(figure) });
+        Self {
+            changes: old.bests.iter().map(change).collect(),
+            patience: old.patience,
+            given_up: old.given_up.clone(),
+            undecided: 0,
+        }
+    }
+
     /// The best among the versions that lead to the newest. If the study has gone back to a time whose best version is
     /// deleted, nobody knows which of the others is the best until the next vote.
     pub fn best(&self, versions: &Versions) -> Option<Winner> {

@@ -47,6 +47,8 @@ impl Course {
             pause_at_version: old.pause_at_version,
             target_reached_by: old.target_reached_by,
             is_finished: old.finished,
+            at_target: old.at_target.clone(),
+            undone: old.undone,
             ..Self::new(old.settings.clone())
         }
     }

@@ -18,7 +18,8 @@ pub(crate) struct Scores {
 
 impl Scores {
     pub fn import(old: &import::Study) -> Self {
-        Self { latest: old.metrics.clone(), ..Self::default() }
+        let import::Scores { latest, scored, shown, .. } = old.scores.clone();
+        Self { latest, scored, shown }
     }
 
     pub fn latest(&self) -> Option<&Metrics> {

@@ -8,6 +8,7 @@ use super::Study;
 use crate::alliance::audit::Audit;
 
 use crate::study::calibration::Calibration;
+use crate::study::choice::Choice;
 use crate::study::course::Course;
 use crate::study::local_tensors::LocalTensors;
 use crate::study::rounds::Rounds;
@@ -23,20 +24,20 @@ impl Study {
             calibration: Calibration::import(&old),
             scores: Scores::import(&old),
             local_tensors: LocalTensors::import(&old),
-            choice: Default::default(),
-            suspicions: Suspicions::import(old.implicated),
+            choice: Choice::import(&old.scores),
+            suspicions: Suspicions::import(&old),
             opened_sums: old.opened_sums.into(),
             teams: Default::default(),
             digest: old.charter.body.digest(),
             charter: old.charter,
         };
-        for (site, round) in old.suspects.into_iter().filter(|_| !old.finished) {
-            audit.record(Event::Excused { round, site });
-        }
+
         if old.has_open_round {
             study.rounds.abort_stripped(old.last_round, audit);
             study.between_rounds(audit);
         }
+        // The old release may have missed a forced start that gave up a later rule.
+        study.suspend_keep_rule();
         study
     }
 

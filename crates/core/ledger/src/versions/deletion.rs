@@ -24,6 +24,7 @@ use super::Versions;
 use super::backups::Backups;
 use crate::Rejection;
 use crate::alliance::audit::Audit;
+use crate::format::import;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Deletions {
@@ -52,6 +53,21 @@ pub(crate) struct Needs {
     /// Those that it needs if it goes on and undoes a way back. Only a deletion that was signed for its end takes them.
     pub former_bests: Vec<u64>,
     pub is_finished: bool,
+}
+
+impl Deletions {
+    pub(super) fn import(old: &import::Deletions) -> Self {
+        Self {
+            rule: old.rule.clone(),
+            deleted: old.deleted.clone(),
+            judged_before: old.judged_before,
+            spared: old.spared.clone(),
+            is_suspended: old.is_suspended,
+            backed_up_before: old.backed_up_before,
+            only_in_backups: old.only_in_backups.clone(),
+            ..Self::default()
+        }
+    }
 }
 
 impl Versions {

@@ -85,7 +85,7 @@ impl Versions {
             list: old.versions.clone(),
             lineage: Lineage::import(old),
             archived: Archived::import(old),
-            deletions: Deletions::default(),
+            deletions: Deletions::import(&old.deletions),
             optimizer_state: old.optimizer_state,
             compact_step: None,
         }

@@ -69,5 +69,5 @@ fn authorship_of(rig: &Rig, command: Command) -> Authorship {
 }
 
 fn apply_as_it_is(rig: &mut Rig, command: Command, authorship: Option<Authorship>) -> Outcome {
-    rig.ledger.apply(&rig.authority, Entry { at: rig.now, command, authorship }).outcome
+    rig.ledger.apply(&rig.authority, Entry { authorship, ..Entry::new(rig.now, command) }).outcome
 }

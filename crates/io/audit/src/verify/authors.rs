@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use wardround_identity::{Digest, Membership, Name, PublicKey, Role, Signed, Statement, Time};
-use wardround_legacy::audit as old;
+use wardround_legacy_0_5::audit::authors as old;
 use wardround_merkle::Hash;
 use wardround_protocol::{
     AbortReason, Act, AllianceEvent, Authorship, Event, Line, NodeChange, Operation, Order, Steering,
@@ -28,7 +28,7 @@ pub(super) struct Authors {
     revoking: BTreeSet<(u64, Name)>,
     /// The operator whose revocation of a node is on the line above. That can cancel a change of nodes.
     just_revoked_by: Option<Name>,
-    /// The time of the last `cluster_restored` or `migrated` line. Both abort the open rounds without an order.
+    /// The time of the last `cluster_restored` or `upgraded` line. Both abort the open rounds without an order.
     rounds_ended_at: Option<Time>,
     /// Every key that each site has had. A withdrawal can take effect after its key was replaced.
     site_keys: BTreeMap<Name, BTreeSet<PublicKey>>,
@@ -108,7 +108,7 @@ impl Authors {
     fn note(&mut self, event: &AllianceEvent, at: Time, root_after: impl Fn() -> Hash) {
         let has_new_origin = match event {
             AllianceEvent::Founded { .. } | AllianceEvent::RestoredClusterFormed => true,
-            AllianceEvent::ClusterRestored | AllianceEvent::Migrated { .. } => {
+            AllianceEvent::ClusterRestored | AllianceEvent::Upgraded { .. } => {
                 self.rounds_ended_at = Some(at);
                 true
             }

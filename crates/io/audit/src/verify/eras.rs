@@ -6,6 +6,8 @@
 
 use std::collections::BTreeMap;
 
+use wardround_legacy_0_5::audit::retries as old;
+
 /// The record of one study.
 #[derive(Default)]
 pub(super) struct Eras {
@@ -54,5 +56,19 @@ impl Eras {
             self.newest += 1;
         }
         self.lineage.insert(version, self.newest);
+    }
+}
+
+impl From<old::Retries> for Eras {
+    fn from(old: old::Retries) -> Self {
+        let era = |(number, old::Era { clip_norm, has_moved, is_still, .. })| {
+            (number, Era { clip_norm, has_moved, is_still })
+        };
+        Self {
+            newest: old.era,
+            lineage: old.lineage,
+            eras: old.eras.into_iter().map(era).collect(),
+            was_zero: false,
+        }
     }
 }

@@ -72,7 +72,10 @@ pub enum Flaw {
     MisplacedFormat,
     /// A line that release 0.2.0 or 0.3.0 wrote breaks the rules of its own format.
     #[error(transparent)]
-    ByOldRules(wardround_legacy::audit::Flaw),
+    ByRulesOf0_3(wardround_legacy::audit::Flaw),
+    /// The same for release 0.4.0 or 0.5.0.
+    #[error(transparent)]
+    ByRulesOf0_5(wardround_legacy_0_5::audit::flaw::Flaw),
 
     // Evidence from elsewhere.
     #[error("the line is withheld, although a receipt shows that it accepts the site's own update")]

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use wardround_identity::{Name, Time};
-use wardround_legacy::audit as old;
+use wardround_legacy_0_5::audit::inquests as old;
 
 use super::flaw::{Flaw, ensure};
 
@@ -24,8 +24,6 @@ pub(super) struct Inquests {
     last_spoiled_at: Time,
     /// For each site, the one inquest into a wrap from which it was excused without sitting out.
     pardons: BTreeMap<Name, u64>,
-    /// The sites that owed an earlier release's inquest into sabotage an answer. The migration must excuse each of them.
-    inherited_suspects: BTreeSet<Name>,
 }
 
 struct Inquest {
@@ -72,9 +70,6 @@ impl Inquests {
 
     /// Ends a suspension that has run its course, or a site's first debt for a wrap.
     pub fn lapse(&mut self, round: u64, site: Name, step: u64) -> Result<(), Flaw> {
-        if self.inherited_suspects.remove(&site) {
-            return Ok(());
-        }
         let part = *self.part(round, site.clone())?;
         let least = match self.open[&round].may_have_wrapped {
             true => LEAST_SUSPENSION_AFTER_WRAP_VERSIONS,
@@ -105,7 +100,6 @@ impl Inquests {
 
     /// Drops the replies owed by a site that was convicted, reinstated, revoked or given a new key.
     pub fn excuse(&mut self, site: &Name) {
-        self.inherited_suspects.remove(site);
         self.open.values_mut().for_each(|inquest| inquest.dismiss(site));
     }
 
@@ -118,7 +112,7 @@ impl Inquests {
             let lasts = LEAST_SUSPICION.saturating_mul(2u32.saturating_pow(doublings));
             now.is_none_or(|now| now.since(self.last_spoiled_at) < lasts)
         });
-        ensure(!is_suspect && !self.inherited_suspects.contains(site), Flaw::StillOwes(site.clone()))
+        ensure(!is_suspect, Flaw::StillOwes(site.clone()))
     }
 
     fn part(&mut self, round: u64, site: Name) -> Result<&mut Part, Flaw> {
@@ -134,12 +128,9 @@ impl Inquest {
 }
 
 /// A migration ends all inquests, since the sites erase the secrets with which they could answer.
+/// The upgrade ends the open inquests.
 impl From<old::Inquests> for Inquests {
-    fn from(old::Inquests { mut owing, into_sabotage, .. }: old::Inquests) -> Self {
-        owing.retain(|round, _| into_sabotage.contains(round));
-        Self {
-            inherited_suspects: owing.into_values().flat_map(BTreeMap::into_keys).collect(),
-            ..Self::default()
-        }
+    fn from(old: old::Inquests) -> Self {
+        Self { pardons: old.pardons, ..Self::default() }
     }
 }

@@ -28,8 +28,8 @@ use self::flaw::ensure;
 pub use self::flaw::{Flaw, VerifyError};
 use self::rules::{Frame, Rules};
 pub use self::study::Tally;
-use crate::line::read_line;
-use crate::withhold::{Withheld, is_withheld};
+use crate::line::{is_withheld, read_line};
+use crate::withhold::Withheld;
 
 /// Checks a whole export, from `seq` 0 to a checkpoint.
 ///

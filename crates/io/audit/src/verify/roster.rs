@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use wardround_identity::{Membership, Name, PublicKey, Role, Signed, Time};
-use wardround_legacy::audit as old;
+use wardround_legacy_0_5::audit::roster as old;
 use wardround_protocol::Upload;
 
 use super::flaw::{Flaw, ensure};

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use wardround_identity::{Digest, Name};
-use wardround_legacy::audit as old;
+use wardround_legacy_0_5::audit::round as old;
 use wardround_protocol::{AbortReason, Upload};
 
 use super::flaw::{Flaw, ensure};
@@ -35,7 +35,7 @@ enum Phase {
     /// The updates may be opened.
     Opened,
     /// It began in an old format, and can only be aborted.
-    Migrated,
+    Imported,
 }
 
 impl Round {
@@ -191,13 +191,13 @@ impl Round {
             Phase::Sealed => "sealed",
             Phase::Confirmed => "confirmed",
             Phase::Opened => "opened",
-            Phase::Migrated => "from before the migration",
+            Phase::Imported => "from before the upgrade",
         })
     }
 }
 
 impl From<old::Round> for Round {
     fn from(old::Round { number, standing, .. }: old::Round) -> Self {
-        Self { phase: Phase::Migrated, standing, ..Self::new(number, 0, Vec::new()) }
+        Self { phase: Phase::Imported, standing, ..Self::new(number, 0, Vec::new()) }
     }
 }

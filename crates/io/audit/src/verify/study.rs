@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use wardround_disclosure::Teams;
 use wardround_identity::{Digest, Name, PublicKey, Signature, Signed, Time};
-use wardround_legacy::audit as old;
+use wardround_legacy_0_5::audit::study as old;
 use wardround_model::Vote;
 use wardround_plan::RepeatCause;
 use wardround_protocol::numbering::{step_of, version_after_restore};
@@ -267,9 +267,7 @@ impl Study {
     /// The tally is secret, so this checks only that the round had a vote to hold, and against a version that had won one.
     fn vote(&mut self, version: u64, against: Option<u64>, result: Vote) -> Result<(), Flaw> {
         let is_due = self.awaits_vote.take() == Some(version) && self.charter.best.is_some();
-        // A study of an earlier release had its best version without a vote.
-        let was_best =
-            |best| self.winners.contains(&best) || best <= *self.winners.first().unwrap_or(&version);
+        let was_best = |best| self.winners.contains(&best);
         ensure(is_due && against.is_none_or(was_best), Flaw::WrongVote)?;
         self.winners.extend((result == Vote::Won).then_some(version));
         if version < self.newest().0 {
@@ -442,45 +440,35 @@ impl TryFrom<old::Study> for Study {
     type Error = Flaw;
 
     fn try_from(old: old::Study) -> Result<Self, Flaw> {
-        let old::Study {
-            charter,
-            digest,
-            first_settings,
-            quorum,
-            models,
-            due_number,
-            rounds,
-            open,
-            uploads,
-            inquests,
-            retries,
-        } = old;
         Ok(Self {
-            // Today's types read the JSON of both, since it is in the old `study_started` line.
-            charter: serde_json::from_slice(&serde_json::to_vec(&charter)?)?,
-            first_settings: serde_json::from_slice(&serde_json::to_vec(&first_settings)?)?,
-            digest,
-            quorum,
-            models,
-            due_number,
-            rounds,
-            open: open.map(Round::from),
-            uploads,
-            retention: None,
-            is_retention_suspended: false,
-            at_target: BTreeSet::new(),
-            patience: Patience::default(),
-            winners: BTreeSet::new(),
+            // Today's types read the JSON of these, since it is in old lines.
+            charter: by_field_names(&old.charter)?,
+            first_settings: by_field_names(&old.first_settings)?,
+            retention: by_field_names(&old.retention)?,
+            digest: old.digest,
+            quorum: old.quorum,
+            models: old.models,
+            due_number: old.due_number,
+            rounds: old.rounds,
+            open: old.open.map(Round::from),
+            uploads: old.uploads,
+            is_retention_suspended: true,
+            at_target: old.at_target,
+            patience: Patience { lost: old.patience.to_beat.map(|_| old.patience.waited) },
+            // Going back could make any ranked version the best.
+            winners: old.panel.figures.iter().map(|it| it.version).collect(),
             awaits_vote: None,
-
-            // The old releases had no patience, and a study goes on without an amendment only after that has run out.
-            last_quorum: 0,
+            last_quorum: old.last_quorum,
             teams: TeamRecord::default(),
-            inquests: inquests.into(),
-            eras: Eras::default(),
-            restored_at: retries.restored_at,
+            inquests: old.inquests.into(),
+            restored_at: old.retries.restored_at,
+            eras: old.retries.into(),
         })
     }
+}
+
+fn by_field_names<New: serde::de::DeserializeOwned>(old: &impl serde::Serialize) -> Result<New, Flaw> {
+    Ok(serde_json::from_slice(&serde_json::to_vec(old)?)?)
 }
 
 impl From<old::Tally> for Tally {

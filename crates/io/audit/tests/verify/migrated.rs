@@ -49,7 +49,7 @@ fn a_round_that_was_open_can_only_be_aborted_and_its_number_is_spent() {
     for old in in_both_formats(OldLog::new().open(9, 0, "a b c")) {
         let flaw = |between: &[Event]| going_on(&old, between, 1, "a b c").flaw();
         assert_eq!(flaw(&[]), Some(Flaw::RoundAbandoned(9)));
-        assert_eq!(flaw(&[saved(9, 1, "a b c")]), Some(Flaw::OutOfPhase("from before the migration")));
+        assert_eq!(flaw(&[saved(9, 1, "a b c")]), Some(Flaw::OutOfPhase("from before the upgrade")));
         assert_eq!(
             flaw(&[Event::Aborted { round: 9, reason: AbortReason::Operator }]),
             Some(Flaw::RoundReused(9))
@@ -98,20 +98,20 @@ fn the_privacy_that_old_uploads_spent_stays_spent() {
 }
 
 #[test]
-fn a_suspect_of_sabotage_is_invited_only_once_the_migration_has_excused_it() {
-    let flaw = |cause: &str, between: &[Event]| {
+fn the_migration_excuses_only_the_suspects_of_sabotage() {
+    let flaw = |cause: &str, site: &str| {
         let mut old = OldLog::new();
         old.open(1, 0, "a b c").abort(1).add("inquest_opened", json!({"round": 1, "cause": cause}));
         old.add("answered", json!({"round": 1, "site": "a"}))
             .add("answered", json!({"round": 1, "site": "b"}));
-        going_on(&old, between, 1, "a b c").flaw()
+        let mut story = going_on(&old, &[], 1, "a b c");
+        story.insert_before("upgraded", Event::Excused { round: 1, site: name(site) });
+        story.flaw()
     };
-    let (site, owes) = (name("c"), Some(Flaw::StillOwes(name("c"))));
-    assert_eq!(flaw("size_change", &[]), None);
-    assert_eq!(flaw("garbage", &[]), owes);
-    assert_eq!(flaw("garbage", &[Event::Excused { round: 1, site }]), None);
-    let another = Event::Excused { round: 1, site: name("a") };
-    assert_eq!(flaw("garbage", &[another]), Some(Flaw::InquestNotOpen(1)));
+    let not_open = Some(Flaw::ByRulesOf0_5(wardround_legacy_0_5::audit::flaw::Flaw::InquestNotOpen(1)));
+    assert_eq!(flaw("garbage", "c"), None);
+    assert_eq!(flaw("garbage", "a"), not_open);
+    assert_eq!(flaw("size_change", "c"), not_open);
 }
 
 #[test]
@@ -119,9 +119,14 @@ fn a_log_is_migrated_once_from_its_true_format_and_never_goes_back() {
     let (old, misplaced) = (OldLog::new(), Some(Flaw::MisplacedFormat));
     assert_eq!(old.migrate(7).flaw(), misplaced);
     let migrated = |from_format| AllianceEvent::Migrated { from_format, format: 8 };
-    for again in
-        [migrated(6), migrated(8), AllianceEvent::Founded { format: 7 }, AllianceEvent::Founded { format: 8 }]
-    {
+    for again in [
+        migrated(6),
+        migrated(8),
+        AllianceEvent::Founded { format: 7 },
+        AllianceEvent::Founded { format: 8 },
+        AllianceEvent::Upgraded { format: 9 },
+        AllianceEvent::Upgraded { format: 10 },
+    ] {
         assert_eq!(going_on(&old, &[again.clone().into()], 1, "a b c").flaw(), misplaced);
         let mut new = Story::new();
         new.insert_before("2 invite", again.into());

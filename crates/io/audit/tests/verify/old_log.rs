@@ -113,10 +113,12 @@ impl OldLog {
         log.story().flaw()
     }
 
-    /// A story that has these lines, and then one labelled "migrated".
+    /// A story that has these lines, and then those that take it to today's format. One is labelled "upgraded".
     pub fn migrate(&self, from_format: u32) -> Story {
         let mut story = self.story();
         story.add("migrated", AllianceEvent::Migrated { from_format, format: 8 }.into());
+        story.add("upgraded", AllianceEvent::Upgraded { format: 9 }.into());
+        story.add("upgraded again", AllianceEvent::Upgraded { format: 10 }.into());
         story
     }
 

@@ -1,7 +1,7 @@
 //! Old lines are judged by the rules of their own format, which were weaker in format 6.
 
 use serde_json::json;
-use wardround_audit::Flaw::{self, ByOldRules};
+use wardround_audit::Flaw::{self, ByRulesOf0_3};
 use wardround_legacy::audit::Flaw::{BeforeDeadline, NoDeadline, UnknownFormat, UnsafeRetry, UnsignedAct};
 use wardround_legacy::protocol::{Restoration, RetryWaiver};
 
@@ -22,24 +22,24 @@ fn flaw_of_a_retry(log: &mut OldLog) -> Option<Flaw> {
 #[test]
 fn the_deadline_exempts_a_site_only_once_it_has_passed_and_only_from_aborted_sums() {
     assert_eq!(flaw_of_a_retry(&mut exempted_after(DEADLINE_MS)), None);
-    assert_eq!(flaw_of_a_retry(&mut exempted_after(DEADLINE_MS - 1)), Some(ByOldRules(BeforeDeadline)));
+    assert_eq!(flaw_of_a_retry(&mut exempted_after(DEADLINE_MS - 1)), Some(ByRulesOf0_3(BeforeDeadline)));
     let mut log = OldLog::new();
     log.save(1, 1, "a b c d").wait(DEADLINE_MS).add("retry_deadline_passed", json!({"sites": ["d"]}));
-    assert_eq!(log.flaw(), Some(ByOldRules(NoDeadline)));
+    assert_eq!(log.flaw(), Some(ByRulesOf0_3(NoDeadline)));
 }
 
 #[test]
 fn one_misdated_line_does_not_make_the_deadline_pass() {
     let mut log = exempted_after(DEADLINE_MS);
     log.now.0 -= DEADLINE_MS;
-    assert_eq!(flaw_of_a_retry(&mut log), Some(ByOldRules(BeforeDeadline)));
+    assert_eq!(flaw_of_a_retry(&mut log), Some(ByRulesOf0_3(BeforeDeadline)));
 
     let mut log = OldLog::new();
     log.wait(DEADLINE_MS).open(1, 0, "a b c d e").abort(1).now.0 -= DEADLINE_MS;
     log.add("retry_deadline_restarted", json!({})).wait(DEADLINE_MS);
     assert_eq!(
         log.add("retry_deadline_passed", json!({"sites": ["d"]})).flaw(),
-        Some(ByOldRules(BeforeDeadline))
+        Some(ByRulesOf0_3(BeforeDeadline))
     );
 }
 
@@ -47,10 +47,10 @@ fn one_misdated_line_does_not_make_the_deadline_pass() {
 fn in_format_7_no_deadline_exempts_a_site_and_those_of_format_6_end() {
     let mut log = exempted_after(DEADLINE_MS);
     log.add("format_raised", json!({"format": 7})).wait(DEADLINE_MS);
-    assert_eq!(flaw_of_a_retry(&mut log.clone()), Some(ByOldRules(UnsafeRetry(2))));
+    assert_eq!(flaw_of_a_retry(&mut log.clone()), Some(ByRulesOf0_3(UnsafeRetry(2))));
     assert_eq!(
         log.add("retry_deadline_passed", json!({"sites": ["d"]})).flaw(),
-        Some(ByOldRules(NoDeadline))
+        Some(ByRulesOf0_3(NoDeadline))
     );
 }
 
@@ -58,7 +58,7 @@ fn in_format_7_no_deadline_exempts_a_site_and_those_of_format_6_end() {
 /// It forgot the aborted sum at the save, so raising the format brings back only the rule for the saved one.
 #[test]
 fn format_6_allows_these_sums_after_a_study_went_back() {
-    for (sites, flaw_if_raised) in [("a d e", Some(ByOldRules(UnsafeRetry(3)))), ("a b c d", None)] {
+    for (sites, flaw_if_raised) in [("a d e", Some(ByRulesOf0_3(UnsafeRetry(3)))), ("a b c d", None)] {
         let mut log = OldLog::new();
         log.open(1, 0, "a b c").abort(1).save(2, 1, "a d e");
         let restoration = Restoration { study: log.charter.digest(), from_version: 0, version: 2 };
@@ -92,14 +92,14 @@ fn an_act_needs_its_order_from_format_7_on() {
     let mut log = OldLog::new();
     assert_eq!(log.add("backed_up", json!({})).flaw(), None);
     log.add("format_raised", json!({"format": 7})).add("backed_up", json!({}));
-    assert_eq!(log.flaw(), Some(ByOldRules(UnsignedAct("operator".into()))));
+    assert_eq!(log.flaw(), Some(ByRulesOf0_3(UnsignedAct("operator".into()))));
 }
 
 #[test]
 fn only_a_migration_leads_to_format_8() {
     assert_eq!(
         OldLog::new().add("format_raised", json!({"format": 8})).flaw(),
-        Some(ByOldRules(UnknownFormat(8)))
+        Some(ByRulesOf0_3(UnknownFormat(8)))
     );
     assert_eq!(OldLog::new().add("founded", json!({"format": 8})).flaw(), Some(Flaw::MisplacedFormat));
 }

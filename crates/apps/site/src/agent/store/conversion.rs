@@ -1,24 +1,38 @@
-//! Reads a copy of the memory that release 0.2.0 or 0.3.0 stored.
+//! Reads a copy of the memory that an earlier release stored.
 //!
-//! The migration of the cluster aborted the open round and ended all inquests, so the secrets for those are dropped. What
+//! The upgrade of the cluster aborted the open round and ended all inquests, so the secrets for those are dropped. What
 //! keeps the site from joining an old round again, or from uploading too often on one model, is kept. The other files of
 //! a state folder and of a kit have not changed.
 
-use wardround_identity::codec;
+use wardround_identity::{Digest, codec};
 use wardround_legacy::site as old;
+use wardround_legacy_0_5::site as v0_5;
 use wardround_protocol::Version;
 
 use super::Owner;
 use crate::machine::{Joined, Memory};
 
-pub(super) fn decode_old(body: &[u8]) -> Option<(Owner, Memory)> {
-    let (old::Owner { root, site, study }, memory): (_, old::Memory) = codec::decode(body).ok()?;
-    let joined = memory.joined.map(|old::Joined { round, base, invitation }| Joined {
+pub(super) fn decode_0_3(body: &[u8]) -> Option<(Owner, Memory)> {
+    let (owner, memory): (_, old::Memory) = codec::decode(body).ok()?;
+    Some(convert(owner, memory.joined, memory.uploads))
+}
+
+pub(super) fn decode_0_5(body: &[u8]) -> Option<(Owner, Memory)> {
+    let (owner, memory): (_, v0_5::Memory) = codec::decode(body).ok()?;
+    Some(convert(owner, memory.joined, memory.uploads))
+}
+
+fn convert(
+    old::Owner { root, site, study }: old::Owner,
+    joined: Option<old::Joined>,
+    uploads: Option<(Digest, u32)>,
+) -> (Owner, Memory) {
+    let joined = joined.map(|old::Joined { round, base, invitation }| Joined {
         round,
         base: Version { number: base.number, hash: base.hash, bytes: base.bytes },
         invitation,
     });
-    Some((Owner { root, site, study }, Memory::without_secrets(joined, memory.uploads)))
+    (Owner { root, site, study }, Memory::without_secrets(joined, uploads))
 }
 
 #[cfg(test)]
@@ -28,11 +42,11 @@ mod tests {
 
     use wardround_disk::Disk;
     use wardround_faulty_disk::{forget, lose_power, open, open_failing};
-    use wardround_identity::{Digest, Kit};
+    use wardround_identity::Kit;
     use wardround_protocol::release::STATE_FORMATS;
     use wardround_samples::unpack_alliance;
 
-    use super::super::{COPY_BYTES, FILE, MemoryFile, body_of, charter_served_by};
+    use super::super::{COPY_BYTES, FILE, MemoryFile, body_of, charter_served_by, hash_of};
     use super::*;
     use crate::machine::Identity;
 
@@ -48,27 +62,42 @@ mod tests {
                 )
             };
             let (before, others_before) = (fs::read(folder.join(FILE)).unwrap(), others());
-            let (_, old): (old::Owner, old::Memory) = codec::decode(body_of(&before[32..]).unwrap()).unwrap();
+            let (old_fields, secrets) = read_old(&before);
 
             let disk = Disk::open(folder).unwrap();
             let (_, memory) = MemoryFile::open(&disk, me, charter_served_by(folder).unwrap()).unwrap();
 
-            let (old_fields, fields) =
-                (serde_json::to_value(&old).unwrap(), serde_json::to_value(memory).unwrap());
-            assert!(old.joined.is_some() && old.uploads.is_some());
+            let fields = serde_json::to_value(memory).unwrap();
+            assert!(!old_fields["joined"].is_null() && !old_fields["uploads"].is_null());
             assert_eq!(
                 [&fields["joined"], &fields["uploads"]],
                 [&old_fields["joined"], &old_fields["uploads"]]
             );
             let after = fs::read(folder.join(FILE)).unwrap();
-            assert!(old.secrets().count() > 0);
-            for secret in old.secrets().map(codec::encode) {
+            assert!(!secrets.is_empty());
+            for secret in secrets {
                 let is_in = |file: &[u8]| file.windows(secret.len()).any(|bytes| bytes == secret);
                 assert!(is_in(&before) && !is_in(&after));
             }
             assert_eq!(disk.format(0).unwrap(), STATE_FORMATS.newest);
             assert!(others_before.iter().all(|file| others().contains(file)));
         });
+    }
+
+    /// The fields of an old file's first copy, and each of its secrets as it is stored.
+    fn read_old(file: &[u8]) -> (serde_json::Value, Vec<Vec<u8>>) {
+        let body = body_of(&file[32..]).unwrap();
+        if is_of_0_3(file) {
+            let (_, old): (old::Owner, old::Memory) = codec::decode(body).unwrap();
+            (serde_json::to_value(&old).unwrap(), old.secrets().map(codec::encode).collect())
+        } else {
+            let (_, old): (old::Owner, v0_5::Memory) = codec::decode(body).unwrap();
+            (serde_json::to_value(&old).unwrap(), old.secrets().map(codec::encode).collect())
+        }
+    }
+
+    fn is_of_0_3(file: &[u8]) -> bool {
+        file[..32] == *Digest::of(&file[32..COPY_BYTES]).as_bytes()
     }
 
     /// The old agent may have died in a write too, so either of its two copies may be torn.
@@ -80,7 +109,8 @@ mod tests {
             // A killed write gets as far as a quarter of the page. So the copy must use more than that, or none would tear.
             let mut copy = whole[..COPY_BYTES].to_vec();
             copy[COPY_BYTES / 3] = 1;
-            let whole = [Digest::of(&copy[32..]).as_bytes(), &copy[32..]].concat().repeat(2);
+            let hash = if is_of_0_3(&whole) { Digest::of(&copy[32..]) } else { hash_of(&copy[32..], 3) };
+            let whole = [hash.as_bytes(), &copy[32..]].concat().repeat(whole.len() / COPY_BYTES);
             let (_, expected) = MemoryFile::open(&Disk::open(old_folder).unwrap(), me, study).unwrap();
             let converted = fs::read(old_folder.join(FILE)).unwrap();
             let cases = [None, Some(0), Some(1)].into_iter().flat_map(|torn| [(torn, false), (torn, true)]);
@@ -117,7 +147,7 @@ mod tests {
 
     /// The stored alliances were killed in mid-round. Site a had uploaded by then, and site c had not.
     fn for_each_old_folder(check: impl Fn(&Path, &Identity)) {
-        for release in ["0.2.0", "0.3.0"] {
+        for release in ["0.2.0", "0.3.0", "0.4.0", "0.5.0"] {
             let alliance = tempfile::tempdir().unwrap();
             unpack_alliance(release, alliance.path());
             for site in ["a", "c"] {

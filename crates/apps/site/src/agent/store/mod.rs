@@ -202,16 +202,19 @@ fn encode(serial: u64, owner: &Owner, memory: &Memory) -> Zeroizing<Vec<u8>> {
     let (padded, number) = padded.split_last_chunk_mut().expect("a copy is longer than that");
     *number = serial.to_le_bytes();
     padded[..body.len()].copy_from_slice(&body);
-    hash.copy_from_slice(hash_of(rest).as_bytes());
+    hash.copy_from_slice(hash_of(rest, STATE_FORMATS.newest).as_bytes());
     copy
 }
 
 fn decode(copy: &[u8]) -> Option<Saved> {
     let (hash, rest) = copy.split_first_chunk()?;
-    let (owner, memory) = if hash == hash_of(rest).as_bytes() {
-        codec::decode(body_of(rest)?).ok()
+    let (body, is_of) = (body_of(rest)?, |format| hash == hash_of(rest, format).as_bytes());
+    let (owner, memory) = if is_of(STATE_FORMATS.newest) {
+        codec::decode(body).ok()
+    } else if is_of(3) {
+        conversion::decode_0_5(body)
     } else if hash == Digest::of(rest).as_bytes() {
-        conversion::decode_old(body_of(rest)?)
+        conversion::decode_0_3(body)
     } else {
         None
     }?;
@@ -219,8 +222,8 @@ fn decode(copy: &[u8]) -> Option<Saved> {
 }
 
 /// Formats 1 and 2 have the plain hash. Hashing that again makes no copy of the secrets.
-fn hash_of(rest: &[u8]) -> Digest {
-    Digest::of_value("wardround site memory v3", &Digest::of(rest))
+fn hash_of(rest: &[u8], format: u32) -> Digest {
+    Digest::of_value(&format!("wardround site memory v{format}"), &Digest::of(rest))
 }
 
 fn body_of(rest: &[u8]) -> Option<&[u8]> {

@@ -117,6 +117,10 @@ impl Study {
             RetiredEvent::RetryDeadlinePassed { sites } if sites.contains(me) => {
                 "an aborted round was repeated without this site, which may expose its update to the nodes"
             }
+            RetiredEvent::RetryAllowed { sites } if sites.contains(me) => {
+                "the root allowed a repeated round that may expose this site's update"
+            }
+            RetiredEvent::AbortedByRetryRule { round } => return self.note_abort(*round),
             RetiredEvent::Convicted { site, .. } if site == me => CONVICTED,
             _ => return,
         };
@@ -144,14 +148,14 @@ impl Study {
             Event::Scored { round, version, sites, .. } if sites.contains(me) => {
                 self.round(*round, *at).outcome = Outcome::Scored { version: *version };
             }
-            Event::Aborted { round, .. } => {
-                if let Some(round) =
-                    self.rounds.get_mut(round).filter(|round| round.outcome == Outcome::Accepted)
-                {
-                    round.outcome = Outcome::Aborted;
-                }
-            }
+            Event::Aborted { round, .. } => self.note_abort(*round),
             _ => {}
+        }
+    }
+
+    fn note_abort(&mut self, round: u64) {
+        if let Some(round) = self.rounds.get_mut(&round).filter(|round| round.outcome == Outcome::Accepted) {
+            round.outcome = Outcome::Aborted;
         }
     }
 

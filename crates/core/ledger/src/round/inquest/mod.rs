@@ -15,6 +15,7 @@ use wardround_protocol::{Charter, Conviction, Event};
 pub use self::examine::Examination;
 use self::record::Record;
 use crate::alliance::audit::Audit;
+use crate::format::import;
 use crate::{Finding, Inquiry, Outcome, Roster, Round};
 
 /// For how many versions a site's first suspension lasts if it never replies, as when it has lost its state. Each further
@@ -40,6 +41,10 @@ pub(crate) struct Inquests {
 }
 
 impl Inquests {
+    pub fn import(old: &import::Study) -> Self {
+        Self { served: old.suspensions_served.clone(), pardons: old.pardons.clone(), ..Self::default() }
+    }
+
     /// The open inquest into this round.
     pub fn of_round(&self, round: u64) -> Option<&Record> {
         self.open.get(&round)

@@ -42,7 +42,8 @@ impl Rounds {
             last: old.last_round,
             participation: old.sites.clone().into(),
             records_counted_thousandths: old.records_counted_thousandths,
-            times: Times::with_recent_rounds(old.recent_rounds_ms),
+            times: Times::import(old),
+            barred_aggregators: old.barred_aggregators.clone(),
             ..Self::default()
         }
     }

@@ -9,6 +9,8 @@ use wardround_protocol::{SiteTimes, TimeSpent};
 
 use crate::{Roster, Round};
 
+use crate::format::import;
+
 /// Ten times what a site's report takes to reach the leader through another node.
 const LONG_ROUND: Duration = Duration::from_secs(2);
 
@@ -34,8 +36,8 @@ impl Times {
         self.spent
     }
 
-    pub(super) fn with_recent_rounds(recent_ms: [u64; 2]) -> Self {
-        Self { recent_ms, ..Self::default() }
+    pub fn import(old: &import::Study) -> Self {
+        Self { recent_ms: old.recent_rounds_ms, spent: old.time_spent, ..Self::default() }
     }
 
     pub(super) fn note_entry(&mut self, open: Option<&Round>, wants_round: bool, now: Time) {

@@ -50,8 +50,12 @@ impl Suspicions {
         self.rejected_sums.implicated(step)
     }
 
-    pub(crate) fn import(implicated: import::Implicated) -> Self {
-        Self { rejected_sums: implicated.into(), ..Self::default() }
+    pub(crate) fn import(old: &import::Study) -> Self {
+        Self {
+            inquests: Inquests::import(old),
+            rejected_sums: old.implicated.clone().into(),
+            ..Self::default()
+        }
     }
 
     /// Gives the standing in this study of any site against which the roster has nothing.

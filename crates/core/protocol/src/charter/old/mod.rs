@@ -15,6 +15,9 @@ pub use self::v2::CharterV2;
 use super::Charter;
 use crate::{FirstModel, Series};
 
+/// The digests of the second kind cover the byte with which its binary encoding begins.
+const V2_TAG: u8 = 1;
+
 /// A charter exactly as the root signed it. To check its signature, verify its [`Self::terms`].
 #[derive(Clone, Debug, PartialEq)]
 
@@ -68,14 +71,14 @@ impl OldCharter {
     pub fn digest(&self) -> Digest {
         match self {
             Self::V1(old) => Digest::of_value("wardround study v1", old),
-            Self::V2(old) => Digest::of_value("wardround study v2", old),
+            Self::V2(old) => Digest::of_value("wardround study v2", &(V2_TAG, old)),
         }
     }
 
     pub(super) fn signed_digest(&self) -> Digest {
         match self {
             Self::V1(old) => Digest::of_value(CharterV1::DOMAIN, old),
-            Self::V2(old) => Digest::of_value(CharterV2::DOMAIN, old),
+            Self::V2(old) => Digest::of_value(CharterV2::DOMAIN, &(V2_TAG, old)),
         }
     }
 

@@ -1,0 +1,185 @@
+//! Replaying the events against the promises. It shares no logic with the ledger, so it can catch its bugs.
+
+use std::collections::BTreeMap;
+
+use crate::protocol::numbering::version_after_restore;
+use crate::protocol::release::Format;
+use crate::protocol::{AllianceEvent, Charter, Event, Line, Settings, Subject};
+use wardround_identity::{Digest, Name, PublicKey, Role, Signed, Time};
+use wardround_legacy::audit as old;
+
+use super::flaw::{Flaw, ensure};
+use super::inquests::Inquests;
+use super::roster::Roster;
+use super::study::{Shared, Study, Tally};
+
+pub struct History {
+    /// Says by which rules the next line is judged.
+    pub format: Format,
+    pub roster: Roster,
+    pub studies: BTreeMap<Name, Study>,
+    pub tally: Tally,
+    /// When the cluster formed after its last restore.
+    pub restored_at: Option<Time>,
+}
+
+impl History {
+    pub fn new(format: Format) -> Self {
+        let (roster, studies, tally) = Default::default();
+        Self { format, roster, studies, tally, restored_at: None }
+    }
+
+    pub fn record(&mut self, line: Line, root_key: &PublicKey) -> Result<(), Flaw> {
+        match (&line.event, &line.study) {
+            (Event::StudyStarted { digest, charter, settings, .. }, Some(name)) => {
+                self.start_study(name, *digest, charter, settings, root_key)
+            }
+            (Event::Refused { count, .. }, study) => {
+                self.tally.refused = self.tally.refused.saturating_add(*count);
+                ensure(study.iter().all(|name| self.studies.contains_key(name)), Flaw::NoStudy)
+            }
+            (Event::Alliance(event), None) => self.record_for_all(event, &line, root_key),
+            (event, Some(name)) if event.subject() == Subject::Study => {
+                // A conviction in one study shuts the site out of all.
+                let convicted =
+                    if let Event::Convicted { site, .. } = event { Some(site.clone()) } else { None };
+                let study = self.studies.get_mut(name).ok_or(Flaw::NoStudy)?;
+                let (format, roster, tally) = (self.format, &mut self.roster, &mut self.tally);
+                study.record(line, Shared { format, root_key, roster, tally })?;
+                if let Some(site) = &convicted {
+                    self.excuse_from_inquests(site);
+                    self.shut_out(site);
+                }
+                Ok(())
+            }
+            _ => Err(Flaw::WrongStudy),
+        }
+    }
+
+    pub fn into_tally(mut self) -> Tally {
+        let pending = self.studies.values_mut().map(Study::close_round).sum();
+        let newest = self.studies.into_iter().map(|(name, study)| (name, study.newest())).collect();
+        Tally { pending, newest, ..self.tally }
+    }
+
+    /// Takes a line about the roster, the nodes or the log itself.
+    #[deny(clippy::wildcard_enum_match_arm)]
+    fn record_for_all(
+        &mut self,
+        event: &AllianceEvent,
+        line: &Line,
+        root_key: &PublicKey,
+    ) -> Result<(), Flaw> {
+        match event {
+            AllianceEvent::Enrolled { site, membership, .. } => {
+                if self.roster.key_of(site) != Some(membership.body.key) {
+                    self.excuse(site);
+                    self.studies.values_mut().for_each(|study| study.retries.note_new_key(site));
+                }
+                self.roster.enrol(site.clone(), membership, root_key, line.seq)?;
+            }
+            AllianceEvent::Revoked { site, key, .. } => {
+                self.excuse(site);
+                self.roster.revoke(site, *key, line.seq);
+            }
+            AllianceEvent::StillRevoked { role: Role::Site, name } => {
+                self.excuse(name);
+                self.roster.revoke(name, None, line.seq);
+            }
+            AllianceEvent::Reinstated { site, .. } => {
+                self.excuse_from_inquests(site);
+                self.roster.convicted.remove(site);
+            }
+            // A backup leaves the open inquests out.
+            AllianceEvent::ClusterRestored => {
+                for study in self.studies.values_mut() {
+                    (study.inquests, study.retries.restored_at) = (Inquests::default(), Some(line.at));
+                }
+            }
+            AllianceEvent::RestoredClusterFormed => {
+                self.restored_at = Some(line.at);
+                for study in self.studies.values_mut() {
+                    (study.retries.restored_at, study.is_retention_suspended) = (Some(line.at), true);
+                }
+            }
+            AllianceEvent::Upgraded { format } => {
+                ensure(self.format.is_8() && Format(*format) == Format::NEWEST, Flaw::MisplacedFormat)?;
+                self.format = Format::NEWEST;
+                self.studies.values_mut().for_each(Study::begin_format_9);
+            }
+            // These choose the rules, and were checked for that.
+            AllianceEvent::Founded { .. } | AllianceEvent::Migrated { .. } => {}
+            // The verifier has checked these against the tree.
+            AllianceEvent::Checkpoint { .. } | AllianceEvent::KeyRotated { .. } => {}
+            // These change neither who may be counted nor who was.
+            AllianceEvent::StaffRevoked { .. }
+            | AllianceEvent::StillRevoked { .. }
+            | AllianceEvent::NodeRevoked { .. }
+            | AllianceEvent::NodeChangeOrdered { .. }
+            | AllianceEvent::NodeChangeCancelled { .. }
+            | AllianceEvent::NodesChanged { .. }
+            | AllianceEvent::NodeMoveOrdered { .. }
+            | AllianceEvent::NodeMoved { .. }
+            | AllianceEvent::NodeDestroyed { .. }
+            | AllianceEvent::BackedUp { .. } => {}
+        }
+        Ok(())
+    }
+
+    fn start_study(
+        &mut self,
+        name: &Name,
+        digest: Digest,
+        charter: &Signed<Charter>,
+        settings: &Settings,
+        root_key: &PublicKey,
+    ) -> Result<(), Flaw> {
+        let charter = charter.verify(root_key).or(Err(Flaw::ForgedCharter))?;
+        settings.check(charter).map_err(Flaw::InvalidStudy)?;
+        if !self.format.is_8() {
+            settings.check_first_time_box(charter).map_err(Flaw::InvalidStudy)?;
+        }
+        ensure((name, digest) == (&charter.name, charter.digest()), Flaw::WrongStudy)?;
+        ensure(!self.studies.contains_key(name), Flaw::NameReused(name.clone()))?;
+        let mut study = Study::new(charter.clone(), settings);
+        if let Some(restored_at) = self.restored_at.filter(|&at| charter.signed_at < at) {
+            // It may have been started after the backup too, and have opened sums.
+            match self.format.is_8() {
+                true => study.due_number = version_after_restore(0, restored_at),
+                false => study.retries.restored_at = Some(restored_at),
+            }
+        }
+        self.studies.insert(name.clone(), study);
+        Ok(())
+    }
+
+    fn excuse(&mut self, site: &Name) {
+        self.studies.values_mut().for_each(|study| study.excuse(site));
+        self.shut_out(site);
+    }
+
+    fn shut_out(&mut self, site: &Name) {
+        self.studies.values_mut().for_each(|study| study.shut_out(site));
+    }
+
+    pub fn excuse_from_inquests(&mut self, site: &Name) {
+        self.studies.values_mut().for_each(|study| study.inquests.excuse(site));
+    }
+}
+
+impl TryFrom<old::History> for History {
+    type Error = Flaw;
+
+    fn try_from(mut old: old::History) -> Result<Self, Flaw> {
+        old.begin_format_7();
+        let old::History { roster, studies, tally, restored_at, .. } = old;
+        let studies = studies.into_iter().map(|(name, study)| Ok((name, study.try_into()?)));
+        Ok(Self {
+            format: Format::OLDEST,
+            roster: roster.into(),
+            studies: studies.collect::<Result<_, Flaw>>()?,
+            tally: tally.into(),
+            restored_at,
+        })
+    }
+}

@@ -1,0 +1,359 @@
+//! The ledger: what all studies share, and the one function that changes anything.
+
+pub mod backup;
+pub mod import;
+pub mod operate;
+pub mod rotation;
+pub mod signatures;
+pub mod upgrade;
+
+use std::mem;
+
+use crate::protocol::release::Format;
+use crate::protocol::{
+    AllianceEvent, ClusterConfig, Conviction, Event, Offence, Packed, Refusal, RoundId, SiteMessage,
+};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use wardround_identity::{Digest, Name, PublicKey, Rotation, Signed, Time, codec};
+use wardround_merkle::Frontier;
+
+pub use self::backup::Backup;
+use self::signatures::Orders;
+use crate::ledger::alliance::audit::{Audit, Tail};
+use crate::ledger::alliance::nodes::Nodes;
+use crate::ledger::alliance::shared::Shared;
+use crate::ledger::format::format_8::SnapshotLayout;
+use crate::ledger::outcome::once::Once;
+use crate::ledger::{
+    Authority, Batch, Command, Decision, Entry, Outcome, Refused, Rejection, Roster, ShareCheck, Studies,
+    Study, Verdict,
+};
+
+/// The coordinator's replicated state. Its canonical encoding is the snapshot.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+// The traits are implemented below, around the derived functions.
+#[serde(remote = "Self")]
+pub struct Ledger {
+    /// The format that the cluster uses. This field must stay the first, since it tells every release whether it can
+    /// read the rest of a snapshot.
+    #[serde(deserialize_with = "SnapshotLayout::read_format")]
+    pub format: Option<Format>,
+    pub roster: Roster,
+    pub nodes: Nodes,
+    pub studies: Studies,
+    pub rotation: Option<Signed<Rotation>>,
+    /// The latest term in which a leader decided anything.
+    pub term: u64,
+    pub operations: Once,
+    pub refusals: Once,
+    pub audit: Tail,
+    pub orders: Orders,
+    pub requires_validation: bool,
+    /// When this cluster formed, if it was restored from a backup.
+    pub restored_at: Option<Time>,
+}
+
+#[derive(Debug)]
+pub struct Applied {
+    pub outcome: Outcome,
+    /// The lines to append to the audit log before anyone hears the outcome.
+    pub lines: Vec<String>,
+}
+
+impl Ledger {
+    pub fn apply(&mut self, authority: &Authority, entry: Entry) -> Applied {
+        self.audited(entry.at, authority, |ledger, audit| {
+            let Entry { command, authorship, .. } = entry;
+            let (only_study, convicted) = (command.only_study(), ledger.roster.convicted().len());
+            // This comes first, so that the order is not spent and can be tried again.
+            if !audit.format.is_8() && ledger.studies.has_outdated_comparison(&command) {
+                return Outcome::NotKept;
+            }
+            if let Err(outcome) = ledger.check_signature(&command, authorship, &authority.root, audit) {
+                return outcome;
+            }
+            let outcome = ledger.execute(command, authority, audit);
+            audit.authorship = None;
+            if ledger.roster.convicted().len() > convicted {
+                // A site that one study has convicted is shut out of all.
+                ledger.follow_roster(authority, audit);
+            }
+            // Usually a node's word that it has stored a batch is the last thing missing, but a change of nodes can be.
+            match only_study {
+                Some(study) => _ = ledger.in_study(study, authority, audit, Study::take_due_steps),
+                None => ledger.in_each_study(authority, audit, Study::take_due_steps),
+            }
+            outcome
+        })
+    }
+
+    /// The format in which the cluster works, or `None` until it has formed.
+    pub fn format(&self) -> Option<u32> {
+        self.format.map(|format| format.0)
+    }
+
+    /// Says which rules hold. Release 0.4.0 may have logged entries before its cluster formed.
+    pub fn rules(&self) -> Format {
+        self.format.unwrap_or(Format::OLDEST)
+    }
+
+    pub fn to_snapshot(&self) -> Vec<u8> {
+        codec::encode(self)
+    }
+
+    pub fn from_snapshot(snapshot: &[u8]) -> Result<Self, codec::Malformed> {
+        codec::decode(snapshot)
+    }
+
+    pub fn cluster_config(&self) -> &ClusterConfig {
+        &self.nodes.cluster_config
+    }
+
+    pub fn audit_frontier(&self) -> &Frontier {
+        &self.audit.frontier
+    }
+
+    /// How many audit lines there are up to and with the last checkpoint.
+    pub fn signed_audit_size(&self) -> u64 {
+        self.audit.signed_size
+    }
+
+    fn audited(
+        &mut self,
+        at: Time,
+        authority: &Authority,
+        change: impl FnOnce(&mut Self, &mut Audit) -> Outcome,
+    ) -> Applied {
+        let mut audit = Audit::new(mem::take(&mut self.audit), at, self.rules(), authority);
+        let outcome = change(self, &mut audit);
+        let lines;
+        (self.audit, lines) = audit.finish();
+        Applied { outcome, lines }
+    }
+
+    /// Lets one study make a change. Returns `None` if no study has this digest.
+    fn in_study<T>(
+        &mut self,
+        digest: Digest,
+        authority: &Authority,
+        audit: &mut Audit,
+        change: impl FnOnce(&mut Study, &mut Shared) -> T,
+    ) -> Option<T> {
+        let study = self.studies.get_mut(digest)?;
+        let (name, roster, nodes) = (study.name().clone(), &mut self.roster, &self.nodes);
+        Some(audit.about(Some(&name), |audit| change(study, &mut Shared { roster, nodes, authority, audit })))
+    }
+
+    fn in_each_study(
+        &mut self,
+        authority: &Authority,
+        audit: &mut Audit,
+        mut change: impl FnMut(&mut Study, &mut Shared),
+    ) {
+        for digest in Vec::from_iter(self.studies.iter().map(|study| study.digest)) {
+            self.in_study(digest, authority, audit, &mut change);
+        }
+    }
+
+    /// Lets each study's round and inquests do without the sites that the roster has shut out.
+    fn follow_roster(&mut self, authority: &Authority, audit: &mut Audit) {
+        self.in_each_study(authority, audit, Study::follow_roster);
+    }
+
+    fn execute(&mut self, command: Command, authority: &Authority, audit: &mut Audit) -> Outcome {
+        match command {
+            Command::Join { boot_id, replaces } => self.nodes.join(boot_id, replaces),
+            Command::StartStudy { by, charter, settings, bytes, storing_nodes } => {
+                let Some(kept) = self.nodes.on_majority(&storing_nodes) else { return Outcome::NotKept };
+                let study = Study::new(charter, settings, bytes, kept);
+                self.as_operator(&by, audit, |ledger, audit| {
+                    ledger.start_study(&by.name, study, authority, audit)
+                })
+            }
+            Command::Operate { id, by, operation } => self.operations.recall(id).unwrap_or_else(|| {
+                let act = |ledger: &mut Self, audit: &mut Audit| {
+                    ledger.operate(id, &by.name, operation, authority, audit)
+                };
+                let outcome = self.as_operator(&by, audit, act);
+                self.operations.remember(id, outcome)
+            }),
+            Command::Site { id, sender, message, shares, verified_key } => self
+                .refusals
+                .recall(id)
+                .unwrap_or_else(|| self.hear(id, &sender, message, (shares, verified_key), authority, audit)),
+            Command::Batch(batch) => self.take_batch(batch, authority, audit),
+            Command::FalseProof { id, conviction } => self
+                .refusals
+                .recall(id)
+                .unwrap_or_else(|| self.take_false_proof(id, *conviction, authority, audit)),
+            Command::Stored { study, storing_node, batches } => self
+                .in_study(study, authority, audit, |study, _| study.note_stored(storing_node, &batches))
+                .unwrap_or(Outcome::NoOp),
+            Command::Examined { study, round, finding } => self
+                .in_study(study, authority, audit, |study, shared| study.take_finding(round, finding, shared))
+                .unwrap_or(Outcome::NoOp),
+            Command::Refuse { id, refusals } => {
+                self.refusals.recall(id).unwrap_or_else(|| self.record_refusals(id, refusals, audit))
+            }
+            Command::Decide { term, .. } if term < self.term => Outcome::NoOp,
+            Command::Decide { term, study, round, mut decision } => {
+                self.allow_for_a_forced_start(term, audit);
+                self.term = term;
+                if !audit.format.is_8() {
+                    self.studies.hide_figures_that_subtract(study, &mut decision, &self.roster);
+                }
+                let saves = matches!(decision, Decision::Save(_)) && !audit.format.is_8();
+                let outcome = self
+                    .in_study(study, authority, audit, |study, shared| study.decide(round, decision, shared));
+                if saves && outcome == Some(Outcome::Done) {
+                    self.studies.look_for_taken_model(study, &self.roster);
+                }
+                outcome.unwrap_or(Outcome::NoOp)
+            }
+            Command::Found { format, replicas, aggregators } => {
+                let outcome = self.nodes.found(replicas, aggregators);
+                if outcome == Outcome::Done {
+                    // Only a ledger that came from a backup has a format already.
+                    if self.format.is_none() {
+                        (self.format, audit.format) = (Some(Format(format)), Format(format));
+                        audit.record(AllianceEvent::Founded { format });
+                        self.set_origin(audit);
+                    } else {
+                        self.note_restored_cluster_formed(audit);
+                    }
+                }
+                outcome
+            }
+            Command::AdvanceChange { revision } => {
+                let old = self.cluster_config().replicas.clone();
+                let outcome = self.nodes.advance_change(revision, &mut self.roster, audit);
+                self.nodes.former_replicas.note_change(&old, &self.nodes.cluster_config.replicas);
+                outcome
+            }
+            Command::FinishMove { node, url } => self.nodes.finish_move(node, url, audit),
+            Command::Archive { by, study, before, location } => {
+                self.as_operator(&by, audit, |ledger, audit| {
+                    let archive = |study: &mut Study, shared: &mut Shared| {
+                        study.archive(before, location, &by.name, shared.audit)
+                    };
+                    ledger.in_study(study, authority, audit, archive).ok_or(Rejection::NoStudy)?
+                })
+            }
+            Command::Recall { study, version, storing_nodes, until } => self
+                .in_study(study, authority, audit, |study, shared| {
+                    study.recall(version, &storing_nodes, until, shared)
+                })
+                .unwrap_or(Outcome::NotKept),
+            Command::RequireValidation => {
+                self.requires_validation = true;
+                Outcome::Done
+            }
+            Command::Upgrade { at_target } => self.upgrade(at_target, authority, audit),
+            Command::Compared { study, take_ups, same_values } => {
+                self.studies.comparisons.note_compared(study, take_ups, same_values);
+                Outcome::Done
+            }
+            Command::Checkpoint => {
+                audit.checkpoint(authority);
+                Outcome::Done
+            }
+        }
+    }
+
+    fn hear(
+        &mut self,
+        id: u64,
+        sender: &Name,
+        message: SiteMessage,
+        checked: (ShareCheck, Option<PublicKey>),
+        authority: &Authority,
+        audit: &mut Audit,
+    ) -> Outcome {
+        let round = message.round_id();
+        let heard = self.in_study(round.study, authority, audit, |study, shared| {
+            study.hear(sender, message, checked, shared)
+        });
+        heard.unwrap_or(Err(Refusal::WrongContext)).unwrap_or_else(|reason| {
+            let outcome = self.refuse(sender, Some(round), reason, audit);
+            self.refusals.remember(id, outcome)
+        })
+    }
+
+    fn take_batch(&mut self, batch: Batch, authority: &Authority, audit: &mut Audit) -> Outcome {
+        let uploads = batch.uploads.len();
+        self.in_study(batch.study, authority, audit, |study, shared| study.take_batch(batch, shared))
+            .unwrap_or_else(|| Outcome::Judged(vec![Verdict::Refused(Refusal::WrongContext); uploads]))
+    }
+
+    /// The round may have ended meanwhile. The site is convicted all the same, unless it has a new key by now.
+    ///
+    /// The exception is a second trailer, for an upload that another node has had accepted with a true one. A conviction would
+    /// take that upload out of its batch or its sealed round, at a moment of the cheat's choosing.
+    fn take_false_proof(
+        &mut self,
+        id: u64,
+        conviction: Conviction,
+        authority: &Authority,
+        audit: &mut Audit,
+    ) -> Outcome {
+        let Offence::FalseProof(Packed(trailer)) = &conviction.offence else { return Outcome::NotKept };
+        let round = RoundId { study: trailer.signed.body.study, number: conviction.round };
+        let Some(study) = self
+            .studies
+            .get(round.study)
+            .filter(|study| conviction.is_proved(&authority.root, &study.charter.body))
+        else {
+            return Outcome::NotKept;
+        };
+        let member = conviction.membership.body.clone();
+        let is_second = study.round().is_some_and(|it| it.id() == round && it.proven(&member.name).is_some());
+        let reason = if is_second { Refusal::Duplicate } else { Refusal::FalseProof };
+        let outcome = self.refuse(&member.name, Some(round), reason, audit);
+        if !is_second && self.roster.still_has(&member) {
+            audit.about(Some(study.name()), |audit| self.roster.convict(conviction, audit));
+        }
+        self.refusals.remember(id, outcome)
+    }
+
+    fn record_refusals(&mut self, id: u64, refusals: Vec<Refused>, audit: &mut Audit) -> Outcome {
+        let first_seq = audit.next_seq();
+        for refused in refusals {
+            self.record_refusal(refused, audit);
+        }
+        self.refusals.remember(id, Outcome::Recorded { first_seq })
+    }
+
+    fn refuse(&self, caller: &Name, round: Option<RoundId>, reason: Refusal, audit: &mut Audit) -> Outcome {
+        let seq =
+            self.record_refusal(Refused { caller: Some(caller.clone()), round, reason, count: 1 }, audit);
+        Outcome::Refused { reason, seq }
+    }
+
+    /// Returns the line's `seq`. A request that names no study of its caller's is filed under none.
+    fn record_refusal(&self, Refused { caller, round, reason, count }: Refused, audit: &mut Audit) -> u64 {
+        let (study, round) = match round {
+            Some(round) => (self.studies.get(round.study), round.number),
+            None => match Vec::from_iter(self.studies.in_use())[..] {
+                [only] if audit.format.is_8() => (Some(only), only.cursor().round),
+                _ => (None, 0),
+            },
+        };
+        audit.about(study.map(Study::name), |audit| {
+            audit.record(Event::Refused { round, site: caller, reason, count })
+        })
+    }
+}
+
+impl Serialize for Ledger {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let _layout = SnapshotLayout::begin(self.rules());
+        Ledger::serialize(self, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Ledger {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let _layout = SnapshotLayout::begin(Format::NEWEST);
+        Ledger::deserialize(deserializer)
+    }
+}

@@ -1,0 +1,167 @@
+//! An inquest follows a sum that does not open its commitments, and asks each counted site about one bad row.
+//!
+//! It outlives its round, and the study goes on beside it. `docs/proofs.md` has the rules and their reasons.
+
+pub mod record;
+
+use std::collections::BTreeMap;
+
+use crate::protocol::{Charter, Conviction, Event};
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Name, PublicKey};
+
+use self::record::Record;
+use crate::ledger::alliance::audit::Audit;
+use crate::ledger::format::format_8::Since9;
+use crate::ledger::{Finding, Inquiry, Outcome, Roster, Round};
+
+/// For how many versions a site's first suspension lasts if it never replies, as when it has lost its state. Each further
+/// one lasts twice as long, so the rounds that a silent cheat spoils grow only with the logarithm of the study's length.
+const FIRST_SUSPENSION_VERSIONS: u64 = 16;
+
+/// For how many versions a site sits out if it signs only its edges after a sum that may have wrapped, and has done so before.
+/// An honest site does so if it has rebooted. A cheat gains few rounds, since each wrap keeps the words safe for longer.
+const SUSPENSION_AFTER_WRAP_VERSIONS: u64 = 2;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Inquests {
+    /// The open inquests, by round. A site that owes a reply for two spoiled sums is seldom invited, and wraps are rare, so there
+    /// are few for each site.
+    pub open: BTreeMap<u64, Record>,
+    pub findings: usize,
+    pub disputes: u64,
+    /// How many suspensions for spoiled sums each site has sat out to their end.
+    pub served: BTreeMap<Name, u32>,
+    /// For each site, the first inquest into a wrap in which it signed only its edges. It owes that one no answer. The next
+    /// rounds have words that cannot wrap, so a cheat that goes on is named in its second round.
+    pub pardons: Since9<BTreeMap<Name, u64>>,
+}
+
+impl Inquests {
+    /// `round` has just ended.
+    pub fn open(&mut self, round: Round, inquiry: Inquiry, may_have_wrapped: bool, audit: &mut Audit) {
+        let Some(record) = Record::new(round, inquiry, may_have_wrapped) else {
+            return;
+        };
+        audit.record(Event::InquestOpened { round: record.question.round, row: record.question.row });
+        self.open.insert(record.question.round, record);
+    }
+
+    /// All that could count against a site is checked again here, so that one node's fault blames nobody. If it does not
+    /// hold, the outcome has the site send its reply again.
+    pub fn take_finding(
+        &mut self,
+        round: u64,
+        finding: Finding,
+        root: &PublicKey,
+        charter: &Charter,
+        roster: &mut Roster,
+        audit: &mut Audit,
+    ) -> Outcome {
+        let Some(record) = self.open.get_mut(&round) else { return Outcome::NoOp };
+        let is_answer = matches!(finding, Finding::Answered(_));
+        match finding {
+            Finding::Answered(edges) | Finding::Edges(edges) => {
+                let key = |ring_index| &record.member(ring_index).membership.body.key;
+                if !record.fits(&edges.body) || edges.verify(key(edges.body.own.ring_index)).is_err() {
+                    return Outcome::NotKept;
+                }
+                if !record.take(edges, is_answer) {
+                    return Outcome::NoOp;
+                }
+            }
+            Finding::Guilty(mut convictions) => {
+                // A site that was dismissed meanwhile may have been reinstated, which a late finding must not undo.
+                convictions.retain(|it| record.respondent(&it.membership.body.name).is_some());
+                if convictions.is_empty() {
+                    return Outcome::NoOp;
+                }
+                let holds = |it: &Conviction| it.round == round && it.is_proved(root, charter);
+                if !convictions.iter().all(holds) {
+                    return Outcome::NotKept;
+                }
+                convictions.into_iter().for_each(|conviction| roster.convict(conviction, audit));
+            }
+        }
+        self.findings += 1;
+        Outcome::Done
+    }
+
+    /// Drops the open inquests, since sites forget everything when their study ends.
+    pub fn abandon(&mut self) {
+        self.open.clear();
+    }
+
+    /// Names the debtors in the audit log, as a round is invited without their replies. `version` is the newest.
+    pub fn suspend(&mut self, version: u64, audit: &mut Audit) {
+        self.open.values_mut().for_each(|record| record.suspend(version, audit));
+    }
+
+    /// Lets the site off all that it owes. Returns whether it was part of any open inquest.
+    pub fn excuse(&mut self, site: &Name) -> bool {
+        self.open.values_mut().filter_map(|record| record.dismiss(site).then_some(())).count() > 0
+    }
+
+    /// The sites that owe a reply, once for each inquest.
+    pub fn debtors(&self) -> impl Iterator<Item = &Name> {
+        self.open.values().flat_map(Record::debtors)
+    }
+
+    /// The same, for the sums that no wrap can explain.
+    pub fn debtors_for_spoiled_sums(&self) -> impl Iterator<Item = &Name> {
+        self.open.values().filter(|record| !record.may_have_wrapped).flat_map(Record::debtors)
+    }
+
+    /// The sites whose answers rest on an edge that its other end has not confirmed, once for each inquest.
+    /// `version` is the newest.
+    ///
+    /// A strike lasts no longer than a first suspension. A silent cheat's debts grow without limit, and its honest neighbours
+    /// would otherwise be benched for as long.
+    pub fn struck(&self, version: u64) -> impl Iterator<Item = &Name> {
+        let is_recent = move |record: &&Record| {
+            record
+                .last_suspension()
+                .is_none_or(|since| version.saturating_sub(since) < FIRST_SUSPENSION_VERSIONS)
+        };
+        self.open
+            .values()
+            .filter(|record| !record.may_have_wrapped)
+            .filter(is_recent)
+            .flat_map(Record::unconfirmed)
+    }
+
+    /// Lets go of the sites that are shut out or have sat out for long enough, and closes the inquests to which nothing is
+    /// owed. `version` is the newest.
+    pub fn settle(&mut self, version: u64, roster: &Roster, audit: &mut Audit) {
+        self.open.retain(|&round, record| {
+            record.dismiss_shut_out_sites(roster);
+            for (site, since) in record.suspensions() {
+                let served = self.served.get(&site).copied().unwrap_or(0);
+                let versions = if record.has_lost_update(&site) {
+                    SUSPENSION_AFTER_WRAP_VERSIONS
+                } else if record.may_have_wrapped {
+                    FIRST_SUSPENSION_VERSIONS
+                } else {
+                    FIRST_SUSPENSION_VERSIONS << served.min(32)
+                };
+                if version.saturating_sub(since) >= versions {
+                    record.dismiss(&site);
+                    self.served.insert(site.clone(), served + u32::from(!record.may_have_wrapped));
+                    audit.record(Event::Excused { round, site });
+                }
+            }
+            if !audit.format.is_8() {
+                for site in record.debtors().filter(|site| record.has_lost_update(site)) {
+                    self.pardons.entry(site.clone()).or_insert(round);
+                }
+            }
+            self.disputes += u64::from(record.settle(|site| self.pardons.get(site) == Some(&round), audit));
+            let is_awaited = record.debtors().next().is_some();
+            if !is_awaited {
+                let node_at_fault = record.has_all_its_sites() && !record.may_have_wrapped;
+                audit.record(Event::InquestClosed { round, node_at_fault });
+            }
+            is_awaited
+        });
+    }
+}

@@ -1,0 +1,82 @@
+//! What a study has learned about the sizes of its updates.
+
+use crate::plan::{Clipping, Forecast, RepeatCause};
+use crate::protocol::release::Format;
+use crate::protocol::{EncodingStatus, RECENT_VERSIONS, RepeatedRound};
+use serde::{Deserialize, Serialize};
+
+use crate::ledger::{NewVersion, format::import};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Calibration {
+    pub forecast: Forecast,
+    /// The forecast for updates, which is set aside while the study's rounds have none.
+    pub training_forecast: Option<Forecast>,
+    /// This is for those who watch the study. No decision depends on it.
+    pub status: EncodingStatus,
+    /// A bit for each recent version that clipped an outlier, the newest lowest.
+    pub recently_clipped: u32,
+}
+
+impl Calibration {
+    pub fn import(old: &import::Study) -> Self {
+        Self {
+            forecast: Forecast::with_clipping(old.clipping),
+            status: old.encoding_status,
+            ..Self::default()
+        }
+    }
+
+    pub fn forecast(&self) -> &Forecast {
+        &self.forecast
+    }
+
+    pub fn go_on_with(&mut self, forecast: Forecast) {
+        self.forecast = forecast;
+    }
+
+    /// Forgets all that was learned, even if a scoring round has set it aside.
+    pub fn go_back_to(&mut self, forecast: Forecast, format: Format) {
+        self.forecast = forecast;
+        self.training_forecast.take_if(|_| !format.is_8());
+    }
+
+    /// How the next round that trains would clip.
+    pub fn clipping(&self) -> Clipping {
+        self.training_forecast.as_ref().unwrap_or(&self.forecast).plan.clipping
+    }
+
+    /// Keeps only the clipping. The rest takes up to 58 bytes for each tensor, and a round can learn it again.
+    pub fn forget_sizes(&mut self) {
+        for forecast in [&mut self.forecast].into_iter().chain(&mut self.training_forecast) {
+            *forecast = Forecast::with_clipping(forecast.plan.clipping);
+        }
+    }
+
+    /// Puts the forecast in place that a round of this kind needs.
+    pub fn prepare_round(&mut self, is_scoring: bool) {
+        if is_scoring {
+            self.training_forecast.get_or_insert_with(|| std::mem::take(&mut self.forecast));
+        } else if let Some(set_aside) = self.training_forecast.take() {
+            self.forecast = set_aside;
+        }
+    }
+
+    pub fn note_saved(&mut self, &NewVersion { clipped_sites, clip_norm, upload, .. }: &NewVersion) {
+        let has_clipped = clipped_sites > 0;
+        self.recently_clipped = (2 * self.recently_clipped + u32::from(has_clipped)) % (1 << RECENT_VERSIONS);
+        self.status = EncodingStatus {
+            clipped_sites,
+            clipped_versions: self.status.clipped_versions + u64::from(has_clipped),
+            recently_clipped_versions: self.recently_clipped.count_ones(),
+            clip_norm,
+            upload: Some(upload),
+            ..self.status
+        };
+    }
+
+    pub fn note_repeated(&mut self, round: u64, cause: RepeatCause) {
+        self.status.repeated_rounds += 1;
+        self.status.last_repeat = Some(RepeatedRound { round, cause });
+    }
+}

@@ -1,0 +1,172 @@
+//! A study's open round, and what its earlier rounds have left behind.
+
+pub mod attempts;
+pub mod contested;
+pub mod times;
+pub mod uploads;
+
+use std::collections::BTreeSet;
+
+use crate::protocol::numbering::round_after_restore;
+use crate::protocol::{AbortReason, Cursor, Event, Invitation, Stage};
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Name, Time};
+
+pub use self::attempts::Attempts;
+use self::times::Times;
+use crate::ledger::alliance::audit::Audit;
+use crate::ledger::alliance::shared::Shared;
+use crate::ledger::round::participation::{Part, ParticipationBySite};
+use crate::ledger::{Deadline, NewVersion, NodeId, Round, format::import};
+
+/// How far a restore moves the round number at once. It then moves further by the clock.
+const ROUNDS_SKIPPED: u64 = 1_000_000;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Rounds {
+    /// It is dropped when it ends, and its shares with it.
+    pub open: Option<Round>,
+    pub last: u64,
+    pub deadline: Deadline,
+    pub attempts: Attempts,
+    pub participation: ParticipationBySite,
+    pub records_counted_thousandths: Option<u32>,
+    pub times: Times,
+    pub barred_aggregators: BTreeSet<NodeId>,
+}
+
+impl Rounds {
+    pub fn import(old: &import::Study) -> Self {
+        Self {
+            last: old.last_round,
+            participation: old.sites.clone().into(),
+            records_counted_thousandths: old.records_counted_thousandths,
+            times: Times::with_recent_rounds(old.recent_rounds_ms),
+            ..Self::default()
+        }
+    }
+
+    /// The round under way.
+    pub fn open(&self) -> Option<&Round> {
+        self.open.as_ref()
+    }
+
+    pub fn open_mut(&mut self) -> Option<&mut Round> {
+        self.open.as_mut()
+    }
+
+    /// The number of the latest round. Each attempt has a number of its own, from 1.
+    pub fn last(&self) -> u64 {
+        self.last
+    }
+
+    pub fn cursor(&self) -> Cursor {
+        let stage = self.open.as_ref().map_or(Stage::Ended, Round::stage);
+        let voidings = self.open.as_ref().and_then(Round::intake).map_or(0, |intake| intake.voidings);
+        Cursor { round: self.last, stage, voidings }
+    }
+
+    /// What the leader has set for the next rounds.
+    pub fn deadline(&self) -> Deadline {
+        self.deadline
+    }
+
+    pub fn set_deadline(&mut self, deadline: Deadline) {
+        self.deadline = deadline;
+    }
+
+    pub fn participation(&self) -> &ParticipationBySite {
+        &self.participation
+    }
+
+    pub fn begin(&mut self, invitation: Invitation, sites: BTreeSet<Name>, audit: &mut Audit) {
+        self.last = invitation.round;
+        audit.record(Event::Invited {
+            round: invitation.round,
+            base_version: invitation.base.number,
+            quorum: invitation.quorum,
+            sites: sites.iter().cloned().collect(),
+        });
+        self.open = Some(Round::new(invitation, self.deadline.beyond_quorum, sites, audit));
+    }
+
+    /// Ends the open round, which has made this version from the `counted` sites. They are sorted.
+    pub fn end_with_version(&mut self, counted: &[Name], new: &NewVersion, shared: &mut Shared) {
+        let Some(ended) = self.end_in_success(counted, shared) else { return };
+        self.participation.note_version(counted, new.version.number);
+        self.records_counted_thousandths = ended.records_counted_thousandths();
+        self.times.note_saved(ended.began, shared.audit.at, new.slowest);
+    }
+
+    /// Ends the open round, and forgets the failed attempts before it.
+    pub fn end_in_success(&mut self, counted: &[Name], shared: &mut Shared) -> Option<Round> {
+        self.forget_attempts();
+        self.end(counted, shared)
+    }
+
+    /// Aborts the round of this number, and returns it, if it is under way. The caller writes the audit line.
+    pub fn abort(&mut self, round: u64, reason: AbortReason, shared: &mut Shared) -> Option<Round> {
+        if round != self.last {
+            return None;
+        }
+        let ended = self.end(&[], shared)?;
+        self.attempts.note_abort(&ended, reason, shared.audit.at.since(ended.began));
+        Some(ended)
+    }
+
+    /// Aborts a round that a backup or a migration has left out.
+    pub fn abort_stripped(&mut self, round: u64, audit: &mut Audit) {
+        audit.record(Event::Aborted { round, reason: AbortReason::Operator });
+        self.participation.count_uploads_of(round);
+    }
+
+    /// Moves the numbers on, as the first step of a restore from a backup.
+    pub fn skip_for_restore(&mut self) {
+        self.last += ROUNDS_SKIPPED;
+    }
+
+    /// Goes on above every round that was played before this time, also in an earlier restore of the same backup.
+    pub fn skip_all_before(&mut self, restored_at: Time) {
+        self.last = round_after_restore(self.last, restored_at);
+    }
+
+    /// The study has a new newest version, on which no round has failed yet.
+    pub fn forget_attempts(&mut self) {
+        self.attempts.begin_next_version();
+    }
+
+    /// Forgets the misses of every other site.
+    pub fn forgive_all_but(&mut self, sites: &[Name]) {
+        self.attempts.forgive_all_but(sites);
+    }
+
+    /// The open round is to be repeated, because a fixed bound would have clipped too many sites.
+    pub fn note_held_by_bound(&mut self) {
+        self.attempts.held_by_bound += 1;
+    }
+
+    /// Called after each of the study's entries.
+    pub fn note_entry(&mut self, wants_round: bool, now: Time) {
+        self.times.note_entry(self.open.as_ref(), wants_round, now);
+    }
+
+    /// `counted` is sorted, and empty if the round aborted.
+    fn end(&mut self, counted: &[Name], shared: &mut Shared) -> Option<Round> {
+        let ended = self.open.take()?;
+        ended.convict_charged_holders(shared.roster, shared.audit);
+        let lasted = shared.audit.at.since(ended.began);
+        for site in &ended.invited {
+            let part = if counted.binary_search(site).is_ok() {
+                Part::Counted
+            } else if !ended.answered.contains(site) {
+                Part::Silent
+            } else if counted.is_empty() || ended.withdrawn.contains(site) {
+                Part::Answered
+            } else {
+                Part::LeftOut
+            };
+            self.participation.note_round_end(site, ended.number(), part, lasted);
+        }
+        Some(ended)
+    }
+}

@@ -1,0 +1,101 @@
+//! Which uploads and batches are accepted. An acceptance outlives its round, so the round alone cannot say.
+
+use std::collections::BTreeSet;
+
+use crate::protocol::{Event, Refusal, Upload};
+use wardround_identity::{Digest, Name, Time};
+
+use super::Rounds;
+use crate::ledger::alliance::audit::Audit;
+use crate::ledger::alliance::shared::Shared;
+use crate::ledger::round::require;
+use crate::ledger::{Admission, Batch, NodeId, Outcome, ProvenUpload, Roster, Round, Verdict};
+
+impl Rounds {
+    /// The same for an upload that has been welcome once, without checking its signature again. Only the key that dealt
+    /// can have an upload welcomed, and a round's dealers never change.
+    pub fn admit_again(
+        &self,
+        digest: Digest,
+        upload: &Upload,
+        roster: &Roster,
+        now: Time,
+    ) -> Result<Admission, Refusal> {
+        let Upload { study, round, site, hash, .. } = upload;
+        require(*study == digest, Refusal::WrongContext)?;
+        let key = &roster.authorize(site, now)?.membership.body.key;
+        if let Some(last) = self.participation.of(site).last_acceptance.filter(|last| last.round == *round) {
+            return require(last.hash == *hash, Refusal::Duplicate)
+                .map(|()| Admission::Accepted { seq: last.seq });
+        }
+        self.taking_uploads(site, *round)?.check_upload(upload, key)?;
+        Ok(Admission::Welcome)
+    }
+
+    pub fn bar_aggregator(&mut self, node: NodeId, false_sum: bool, audit: &mut Audit) -> Outcome {
+        let Some(round) = self.open().filter(|round| round.is_sealed()) else { return Outcome::NoOp };
+        let has_a_part =
+            round.batches().flat_map(|(_, kept)| &kept.relayed).any(|sum| sum.aggregator == node);
+        let round = round.number();
+        if !has_a_part || !self.barred_aggregators.insert(node) {
+            return Outcome::NoOp;
+        }
+        audit.record(Event::AggregatorBarred { round, node, false_sum });
+        Outcome::Done
+    }
+
+    pub fn take_batch(&mut self, batch: Batch, shared: &mut Shared) -> Outcome {
+        let (roster, now) = (&*shared.roster, shared.audit.at);
+        // In format 8, the replicas took the word of the batch's maker for the signatures.
+        let checks_signatures = !shared.audit.format.is_8();
+        let is_forged = |proven: &ProvenUpload| {
+            checks_signatures
+                && !roster
+                    .get(proven.site())
+                    .is_some_and(|site| proven.is_signed_by(&site.membership.body.key))
+        };
+        let judge =
+            |proven: &ProvenUpload| match self.admit_again(batch.study, &proven.upload().body, roster, now) {
+                Ok(Admission::Welcome) if is_forged(proven) => Verdict::Refused(Refusal::BadSignature),
+                Ok(Admission::Welcome) => Verdict::Again,
+                Ok(Admission::Accepted { seq }) => Verdict::Accepted { seq },
+
+                Err(reason) => Verdict::Refused(reason),
+            };
+        let verdicts: Vec<_> = batch.uploads.iter().map(judge).collect();
+        let sites: BTreeSet<_> = batch.uploads.iter().map(ProvenUpload::site).collect();
+        let whole = verdicts.iter().all(|verdict| *verdict == Verdict::Again)
+            && !sites.is_empty()
+            && sites.len() == batch.uploads.len()
+            && match batch.sum {
+                Some(_) => batch.parent.is_none(),
+                None => shared.nodes.outlast_minority(&batch.storing_nodes),
+            };
+        let round = self.open.as_mut().filter(|round| round.number() == batch.round);
+        let accepted =
+            round.and_then(|round| round.take_batch(batch, whole, &mut self.participation, shared.audit));
+        Outcome::Judged(accepted.unwrap_or(verdicts))
+    }
+
+    /// Takes a batch out of the open round, and its sites' acceptances with it.
+    pub fn void(&mut self, batch: &Digest, audit: &mut Audit) -> Outcome {
+        self.open.as_mut().map_or(Outcome::NoOp, |round| round.void(batch, &mut self.participation, audit))
+    }
+
+    /// Has the open round do without these sites.
+    pub fn leave_out(&mut self, sites: Vec<Name>, audit: &mut Audit) -> Outcome {
+        self.open
+            .as_mut()
+            .map_or(Outcome::NoOp, |round| round.leave_out(sites, &mut self.participation, audit))
+    }
+
+    /// The round, if it is the one under way, invited the site and is not sealed.
+    fn taking_uploads(&self, site: &Name, number: u64) -> Result<&Round, Refusal> {
+        match &self.open {
+            _ if number != self.last => Err(Refusal::WrongRound),
+            Some(round) if !round.invited.contains(site) => Err(Refusal::NotInvited),
+            Some(round) if !round.is_sealed() => Ok(round),
+            _ => Err(Refusal::Late),
+        }
+    }
+}

@@ -1,0 +1,23 @@
+//! What a study trains: the model's file, how a mean update moves it, and how good it is.
+//!
+//! An `Update` is a site's new weights minus the old ones. A `ServerStep` makes the next version from their sum.
+
+mod dtype;
+mod layout;
+mod limits;
+mod metrics;
+mod optimizer;
+mod schedule;
+mod sums;
+mod tensor_terms;
+
+pub use dtype::DType;
+
+pub use limits::UpdateLimits;
+pub use metrics::{
+    BadMetric, Disclosure, MetricKind, MetricTerms, Metrics, SiteMetrics, short as short_figure,
+};
+pub use optimizer::{Optimizer, Real};
+pub use schedule::{BadSchedule, Schedule};
+pub use sums::{BadSums, SumTerms};
+pub use tensor_terms::TensorTerms;

@@ -1,0 +1,169 @@
+//! What is asked and answered in an inquest, which follows a sum that does not open its commitments. `docs/proofs.md` is the
+//! specification.
+
+use std::collections::BTreeSet;
+
+use crate::proofs::{self as proofs, Edge, Judged, Layout, OpenedMasks};
+use crate::secagg::{Disclosure, End, RingIndex, Side, mask_words};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Digest, Signed, Statement};
+
+use crate::protocol::Slice;
+
+/// The row that all the sites of one inquest are asked about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Question {
+    pub study: Digest,
+    pub round: u64,
+    pub context: Digest,
+    /// The digest of the layout of the round's uploads.
+    pub layout: [u8; 32],
+    pub row: u32,
+    /// With differential privacy, the side of that row which was opened.
+    pub side: Option<Side>,
+}
+
+/// What a site sends to an inquest.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reply {
+    Answer(Box<FullAnswer>),
+    /// From a site that cannot answer. Its edges still keep a neighbour from hiding an error behind it.
+    Edges(Signed<Edges>),
+    Disclosure(EdgeDisclosure),
+}
+
+/// An answer, with what ties it to the site's upload and to its neighbours' answers.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FullAnswer {
+    pub answer: Signed<Answer>,
+    /// The edges that the answer's proof is about. They are signed apart, so that a neighbour can be shown them.
+    pub edges: Signed<Edges>,
+    /// Shows that the answer's words are those of the upload.
+    pub slice: Slice,
+}
+
+/// A site's word that one row of its masked words holds what it committed to. It can be checked without anything else.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Answer {
+    pub question: Question,
+    pub ring_index: RingIndex,
+    pub statement: proofs::Statement,
+    /// All the commitments of the upload.
+    pub commitments: Bytes,
+    /// The row's masked words.
+    pub words: Vec<u64>,
+    pub opened: OpenedMasks,
+    pub counted_neighbours: BTreeSet<u32>,
+    pub proof: Bytes,
+}
+
+/// A site's commitments to one row of each mask that it shares with a counted neighbour. They hide the masks, and two
+/// honest ends sign the same point.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Edges {
+    pub question: Question,
+    pub own: End,
+    /// The other end of each edge with its point, by ascending ring index.
+    pub points: Vec<(End, Edge)>,
+}
+
+/// Makes the seed of one disputed edge public, so that anyone can see which end lied.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EdgeDisclosure {
+    pub question: Question,
+    pub other: RingIndex,
+    pub disclosure: Disclosure,
+}
+
+/// Signed edges, with the disclosure that shows one of them to be false.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FalseEdge {
+    pub edges: Signed<Edges>,
+    /// The other end of the false edge.
+    pub other: RingIndex,
+    pub layout: Layout,
+    pub disclosure: Disclosure,
+    /// Whether the edges' signer made the disclosure, and not the other end.
+    pub by_signer: bool,
+}
+
+impl Reply {
+    pub fn question(&self) -> &Question {
+        match self {
+            Self::Answer(full) => &full.answer.body.question,
+            Self::Edges(edges) => &edges.body.question,
+            Self::Disclosure(disclosure) => &disclosure.question,
+        }
+    }
+
+    pub fn study(&self) -> Digest {
+        self.question().study
+    }
+
+    pub fn round(&self) -> u64 {
+        self.question().round
+    }
+}
+
+impl Question {
+    /// The question as the mathematics needs it. There is none unless `layout` is the one named, and has the row.
+    pub fn in_layout(&self, layout: &Layout) -> Option<proofs::Question> {
+        let question = proofs::Question::new(layout, *self.context.as_bytes(), self.row as usize);
+        question.filter(|_| *layout.digest() == self.layout).map(|question| question.on(self.side))
+    }
+}
+
+impl Answer {
+    /// The facts that the answer is about.
+    pub fn case(&self) -> proofs::Case<'_> {
+        proofs::Case {
+            statement: &self.statement,
+            ring_index: self.ring_index.0,
+            commitments: &self.commitments,
+            words: &self.words,
+            opened: self.opened,
+            counted_neighbours: &self.counted_neighbours,
+        }
+    }
+
+    /// Checks the proof, which takes up to a second. There is no result if it is about other facts than the answer's.
+    pub fn judge(&self) -> Option<Judged> {
+        self.question.in_layout(self.statement.layout())?.judge(&self.case(), &self.proof).ok()
+    }
+
+    pub fn is_false(&self) -> bool {
+        self.judge().is_some_and(|judged| judged.edges().is_none())
+    }
+}
+
+impl Edges {
+    /// The edge with this neighbour: its other end, and its point.
+    pub fn with(&self, other: RingIndex) -> Option<(End, Edge)> {
+        let index = self.points.binary_search_by_key(&other, |(end, _)| end.ring_index).ok()?;
+        Some(self.points[index])
+    }
+}
+
+impl FalseEdge {
+    /// Whether the signed point is not the one that the disclosed seed makes.
+    pub fn is_shown(&self) -> bool {
+        self.points().is_some_and(|(signed, truth)| signed != truth)
+    }
+
+    fn points(&self) -> Option<(Edge, Edge)> {
+        let Edges { question, own, .. } = self.edges.body;
+        let (other, signed) = self.edges.body.with(self.other)?;
+        let ends = if self.by_signer { (own, other) } else { (other, own) };
+        let seed = self.disclosure.edge_seed(question.context.as_bytes(), ends)?;
+        Some((signed, question.in_layout(&self.layout)?.true_edge(&seed, &mask_words)))
+    }
+}
+
+impl Statement for Edges {
+    const DOMAIN: &'static str = "wardround edges v1";
+}
+
+impl Statement for Answer {
+    const DOMAIN: &'static str = "wardround answer v2";
+}
