@@ -98,6 +98,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 ## The site
 
 - [The site agent](site-agent.md)
+- [One lasting agent for all studies](one-agent.md)
 - [Proving at the site, while the words are sent](proving-at-the-site.md)
 - [A hospital's memory and processor time, with a large model](site-memory.md)
 - [One way to fail over, and which of the agent's heuristics are needed](failover.md)
@@ -590,6 +591,8 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 
 ## Bugs of release 0.5.0 that are fixed
 
+- [A hospital's idle agent could take another agent's run](bug-series-agents-swap-runs.md)
+- [A lost folder, or a later study, silently reset a site's local tensors](bug-local-tensors-start-afresh.md)
 - [Scores stood beside the wrong version, and two commands said what was untrue](bug-figures-beside-the-wrong-version.md)
 - [`report` raised a false alarm of tampering](bug-unsigned-log-looks-cut.md)
 - [A FLARE script's training loss counts as the model's loss until its first validation](bug-flare-loss-before-validation.md)
@@ -620,7 +623,6 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A copy of a state folder and its kit gives the round's update](bug-state-folder-shows-update.md)
 - [A crafted model makes a patient's record readable from the sum](bug-crafted-models.md)
 - [A false median switches the signed clipping off](bug-false-median.md)
-- [A hospital's idle agent can take another agent's run](bug-series-agents-swap-runs.md)
 - [A hostile site can choose the side of the versions that count it](bug-side-spoiled.md)
 - [A hostile trainer could reach some of what its confinement is to hide](bug-trainer-escapes.md)
 - [A hung trainer holds a round for more than ten time boxes if no other site can take its place](bug-more-than-ten-boxes.md)

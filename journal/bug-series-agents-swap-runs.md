@@ -1,6 +1,7 @@
-# A hospital's idle agent can take another agent's run
+# A hospital's idle agent could take another agent's run
 
-**This bug is open** with a read-only kit, if the two agents never ran at one time. It is fixed otherwise.
+**Release 0.6.0 ended the harm,** and removed the notes and the watch that are described below. An agent that takes a run without its folder now [withdraws for want of the local tensors](bug-local-tensors-start-afresh.md), with any kit. And a hospital needs [only one agent](one-agent.md).
+An agent for a series still passes over a run that the kit lists in another folder which exists. It takes a run whose folder was moved, and its receipts then go to the new folder. The test is `test_an_agent_that_takes_a_run_without_its_folder_does_not_reset_its_local_tensors`. The rest of this page describes release 0.5.0.
 
 **Who found it.** An independent test of the operator's tools (SB2).
 

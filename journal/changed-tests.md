@@ -1775,3 +1775,12 @@ These have had no second reader yet.
 | Three tests of the bound for a small count in the model's `disclosure`, and two in `test_choosing.py` | The three are deleted, and the two expect a hidden figure | Such a count is now hidden like any other. The two demand the same best version as before. |
 | `patience_runs_out_neither_early_nor_late` | It logs votes in place of losses | The cases are the same, with one more for a second vote. |
 | The expected failure on the order of `[settings]` | Deleted | A TOML table has no order, and the manual says that the keys arrive sorted. |
+## One agent, and lost local tensors
+
+The notes and the watch by which an agent for a series guessed at another's run are gone. These tests of `test_deployment.py` checked that guess. What it protected were the run's local tensors.
+
+| Test | Change |
+|---|---|
+| `test_with_a_kit_that_lists_no_folders…`, the expected failure `test_it_leaves_that_run_even_if…`, and `test_a_runs_lost_folder_is_replaced…` | Replaced by `test_an_agent_that_takes_a_run_without_its_folder_does_not_reset_its_local_tensors`, for a read-only kit, a moved folder and a lost one. It demands that the trainer gets no task and no version is saved. It no longer demands that the agent passes over the run. |
+| `test_the_second_of_two_agents_for_a_series_returns_to_its_own_run` | Its two cases with moved folders became that test's case `moved`. The other two are unchanged. |
+| `the_steps_to_a_version…`, `a_version_descends_from_no_training…` | The first went with the work notes. The second moved to the protocol's crate with its function. |

@@ -18,9 +18,8 @@ import wardround
 from agent import ROOT
 from alliance import SITES, SMALLEST_STUDY, command, free_port
 from cluster import TIMEOUT_S, wait_for
-from known_issue import known_issue, promise
 from middleboxes import tool
-from mishaps import TRAINER, Mishaps, within
+from mishaps import TRAINER, Mishaps
 
 NOBODY = 65534
 AS_ROOT = pytest.mark.skipif(os.geteuid() != 0, reason="only root can write into another user's kit")
@@ -156,31 +155,24 @@ def test_so_it_does_if_it_comes_up_first_after_a_reboot(mishaps, owners_study):
     wait_for(lambda: mishaps.given("moved"), "a round with the folder that was moved")
 
 
-def run_of_the_second_agent_after_a_reboot(mishaps: Mishaps, idle_run: int | None, are_moved: bool) -> int:
+@pytest.mark.parametrize("idle_run", [1, 2])
+def test_the_second_of_two_agents_for_a_series_returns_to_its_own_run(mishaps, idle_run):
     """Two runs go side by side. Hospital a stops both its agents, and starts only that of run 2."""
     sign_series(mishaps, 2, rounds=10_000)
     agent = f"site --kit {{}} --state {{}} --study test -- {sys.executable} train.py"
-    (mishaps.folder / "old").mkdir()
     for run in (1, 2):
         start_run(mishaps, run)
         mishaps.operate(f"study pause --study test-{run} --at-version {int(run != idle_run)}")
         for site in SITES:
             name = f"{site}{run}"
             mishaps.run(f"approve charter.json --kit {site}")
-            mishaps.start(name, command(agent.format(site, f"old/{name}")), SITE=site)
+            mishaps.start(name, command(agent.format(site, name)), SITE=site)
             wait_for(lambda name=name: "the trainer is ready" in mishaps.log(name), "the agent")
         wait_for(lambda run=run: run == idle_run or mishaps.given(f"a{run}"), "the first round")
     mishaps.end("a1", "a2")
-    for name in ("a1", "a2") * are_moved:
-        (mishaps.folder / "old" / name).rename(mishaps.folder / name)
-    mishaps.start("again", command(agent.format("a", "a2" if are_moved else "old/a2")), SITE="a")
+    mishaps.start("again", command(agent.format("a", "a2")), SITE="a")
     wait_for(lambda: "the trainer is ready" in mishaps.log("again"), "the restarted agent")
-    return 1 if "study=test-1" in mishaps.log("again") else 2
-
-
-@pytest.mark.parametrize(("idle_run", "are_moved"), [(1, False), (2, False), (None, True), (2, True)])
-def test_the_second_of_two_agents_for_a_series_returns_to_its_own_run(mishaps, idle_run, are_moved):
-    assert run_of_the_second_agent_after_a_reboot(mishaps, idle_run, are_moved) == 2
+    assert "study=test-2" in mishaps.log("again") and "study=test-1" not in mishaps.log("again")
 
 
 def test_a_hospital_that_once_had_a_second_agent_takes_the_runs_in_the_order_of_the_others(mishaps):
@@ -210,70 +202,33 @@ def test_a_hospital_that_once_had_a_second_agent_takes_the_runs_in_the_order_of_
     wait_for_end(mishaps, 1)
 
 
-def test_with_a_kit_that_lists_no_folders_an_agent_leaves_a_run_that_another_has_joined(mishaps):
-    sign_series(mishaps, 2, rounds=10_000)
-    # No agent can write through this link, as none can write to a read-only kit.
-    (mishaps.folder / "a/state-folders.jsonl").symlink_to("nowhere/list")
-    for run, choice in (1, "test"), (2, "test-2"):
-        start_run(mishaps, run)
-        mishaps.operate(f"study pause --study test-{run} --at-version 1")
-        for site in SITES:
-            mishaps.run(f"approve charter.json --kit {site}")
-            agent = f"site --kit {site} --state {site}{run} --study {choice} -- {sys.executable} train.py"
-            mishaps.start(f"{site}{run}", command(agent), SITE=site)
-        wait_for(lambda run=run: mishaps.operate(f"status --study test-{run}")["version"], "a version")
-    within(20, lambda: list(mishaps.folder.glob("a1/elsewhere-*")))
-    mishaps.end("a2")
-    mishaps.operate("study stop --study test-1")
-    wait_for(lambda: mishaps.has_exited("a1") or "study=test-2" in mishaps.log("a1"), "the end of run 1")
-    assert "study=test-2" not in mishaps.log("a1")
-
-
-@known_issue("series-agents-swap-runs")
-def test_it_leaves_that_run_even_if_the_two_agents_never_ran_at_one_time(mishaps):
-    sign_series(mishaps, 2, rounds=10_000)
-    (mishaps.folder / "a/state-folders.jsonl").symlink_to("nowhere/list")
-
-    def start_agent(site, run):
-        agent = f"site --kit {site} --state {site}{run} --study {'test' if run == 1 else 'test-2'}"
-        mishaps.start(f"{site}{run}", command(f"{agent} -- {sys.executable} train.py"), SITE=site)
-
+@pytest.mark.parametrize("fate", ["in a read-only kit", "moved", "lost"])
+def test_an_agent_that_takes_a_run_without_its_folder_does_not_reset_its_local_tensors(mishaps, fate):
+    mishaps.start_nodes()
+    mishaps.enrol_sites(SITES)
     for run in 1, 2:
-        start_run(mishaps, run)
-        mishaps.operate(f"study pause --study test-{run} --at-version 1")
-        for site in SITES:
-            mishaps.run(f"approve charter.json --kit {site}")
-            start_agent(site, run)
-        wait_for(lambda run=run: mishaps.operate(f"status --study test-{run}")["version"], "a version")
-        mishaps.end(f"a{run}")
-    mishaps.operate("study stop --study test-1")
-    start_agent("a", 1)
-    wait_for(lambda: mishaps.has_exited("a1") or "study=test-2" in mishaps.log("a1"), "the agent's choice")
-    promise("study=test-2" not in mishaps.log("a1"), "it has taken the run without its state")
-
-
-def test_a_runs_lost_folder_is_replaced_in_its_place_and_elsewhere_on_the_hospitals_word(mishaps):
-    sign_series(mishaps, 2, rounds=10_000)
+        first = {"w": np.full(4, run, np.float32), "own": np.zeros(1, np.float32)}
+        wardround.save_model(first, mishaps.folder / f"first-{run}.safetensors")
+    terms = {"runs": 2, "model": "first-{run}.safetensors", "local": ["own"], "rounds": 10}
+    study.write(mishaps.folder, SMALLEST_STUDY | terms)
+    mishaps.run("study sign study.toml --root root --out charter.json")
+    if fate == "in a read-only kit":
+        # No agent can write through this link, as none can write to a read-only kit.
+        (mishaps.folder / "a/state-folders.jsonl").symlink_to("nowhere/list")
     start_run(mishaps, 1)
+    mishaps.operate("study pause")
     mishaps.start_agents(*SITES, options="--study test")
-    wait_for(lambda: mishaps.operate("status --study test-1")["version"], "a version")
-    mishaps.operate("study pause --study test-1")
+    mishaps.advance(1)
     mishaps.end("a")
-
-    def start_on(state: str, name: str) -> str:
-        agent = f"site --kit a --state {state} --study test -- {sys.executable} train.py"
-        mishaps.start(name, command(agent), SITE="a")
-        wait_for(lambda: "the trainer is ready" in mishaps.log(name), "the agent")
-        mishaps.end(name)
-        return mishaps.log(name)
-
-    shutil.rmtree(mishaps.folder / "a.state")
-    assert "study=test-1" in start_on("a.state", "in-place")
-    shutil.rmtree(mishaps.folder / "a.state")
-    log = start_on("new.state", "elsewhere")
-    assert "study=test-1" not in log
-    mishaps.write(re.search(r"create the empty file (\S+),", log)[1])
-    assert "study=test-1" in start_on("new.state", "accepted")
+    if fate == "moved":
+        (mishaps.folder / "a.state").rename(mishaps.folder / "moved")
+    elif fate == "lost":
+        shutil.rmtree(mishaps.folder / "a.state")
+    agent = f"site --kit a --state other.state --study test -- {sys.executable} train.py"
+    mishaps.start("other", command(agent), SITE="a")
+    mishaps.allow(1)
+    wait_for(lambda: mishaps.given("other") or mishaps.status()["lack_local_tensors"], "the other agent")
+    assert not mishaps.given("other") and mishaps.status()["version"] == 1
 
 
 def test_the_agent_for_a_series_leaves_a_run_whose_start_a_restore_has_taken_back(mishaps):

@@ -219,3 +219,15 @@ def test_a_site_that_lost_the_earlier_studys_folder_sits_the_later_study_out(scr
     (scripted.folder / "saved").rename(place)
     finish(scripted, "go-on")
     assert own(scripted, 0, "go-on") == 2
+
+
+def test_a_version_that_has_anothers_values_must_be_named(scripted):
+    scripted.open(f'new["own"] += 1\nif task.version == 0: {SMALL_STEPS}')
+    scripted.play(2, FIRST, local=["own"], rounds=2)
+    last, risks = fetch(scripted, "test", 2, "last.safetensors"), ["same_model"]
+    assert "versions 1 and 2 of test" in follow(scripted, "which", last, accepted_risks=risks)
+    assert not follow(
+        scripted, "that", last, accepted_risks=risks, local_from={"study": "test", "version": 1}
+    )
+    finish(scripted, "that")
+    assert own(scripted, 0, "that") == 1

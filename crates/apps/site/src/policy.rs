@@ -2,8 +2,10 @@
 
 mod misnamed;
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::io::ErrorKind;
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
 use chrono::{Local, NaiveTime};
@@ -32,7 +34,21 @@ pub struct Policy {
     pub privacy_unit: Option<Unit>,
     /// When the site joins rounds. With `None` it always does.
     pub hours: Option<Vec<Hours>>,
+    /// How many trainers an agent for all studies runs at once. With `None` there is no limit.
+    pub max_trainers: Option<NonZeroU32>,
     pub trainer: TrainerRules,
+    /// By the name of a study or a series.
+    pub studies: BTreeMap<Name, StudyRules>,
+}
+
+/// A table `[studies.NAME]`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct StudyRules {
+    /// The trainer's program and its arguments.
+    pub command: Option<Vec<String>>,
+    /// Whether its trainer is never stopped between tasks, since it keeps something in memory.
+    pub keep_running: bool,
 }
 
 /// The table `[trainer]`.
@@ -193,7 +209,9 @@ impl fmt::Display for Policy {
             require_privacy,
             privacy_unit,
             hours: _,
+            max_trainers,
             trainer,
+            studies,
         } = self;
         // Listing every field makes the compiler ask for the words of any new rule.
         let &TrainerRules { network, local_services, confinement, ref hide } = trainer;
@@ -209,6 +227,13 @@ impl fmt::Display for Policy {
                 .map(|unit| format!("differential privacy for the {unit}"))
                 .or(require_privacy.then(|| "differential privacy".into())),
             self.hours_in_words().map(|hours| format!("rounds only in {hours}")),
+            max_trainers.map(|most| format!("at most {most} trainer(s) at once")),
+            (!studies.is_empty()).then(|| {
+                format!(
+                    "trainers of their own for {}",
+                    Vec::from_iter(studies.keys().map(Name::as_str)).join(", ")
+                )
+            }),
             (!network).then(|| "no network for the trainer".into()),
             (!network && local_services).then(|| "the trainer may use local services".into()),
             (confinement == Demand::IfPossible).then(|| "the trainer is confined only if possible".into()),

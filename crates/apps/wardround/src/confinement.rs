@@ -11,7 +11,7 @@ use rustix::fs::{Access, access};
 use wardround_site::policy::{Demand, Policy, TrainerRules};
 use wardround_trainer::{Confinement, Method, Watchdog};
 
-use crate::state_folders;
+use wardround_site::studies::listed_folders;
 
 /// Names the running program, for a child that it starts, even if an upgrade or the trainer has replaced its file.
 const THIS_PROGRAM: &str = "/proc/self/exe";
@@ -127,7 +127,7 @@ impl fmt::Display for Plan {
 pub fn folders_to_hide(kit: &Path, named: &[PathBuf]) -> Result<Vec<PathBuf>> {
     let here = env::current_dir()?;
     // A folder that was once meant for a state may since have become the place where the hospital works.
-    let states = state_folders::all_on_disk(kit)?.into_iter();
+    let states = listed_folders::all_on_disk(kit)?.into_iter();
     let states = states.filter(|folder| !here.starts_with(folder) || wardround_site::is_state_folder(folder));
     let mut hidden = BTreeSet::new();
     for folder in states.chain(named.iter().cloned()).chain([kit.into()]) {

@@ -4,18 +4,14 @@
 #[macro_use(eprintln, print, println)]
 extern crate wardround_program;
 
-mod assignment;
 mod commands;
 mod confined_trainer;
 mod confinement;
-mod left_studies;
 mod model_file;
 mod plain_words;
 mod pretrained;
 mod session;
 mod shown_model;
-mod spent_by_the_log;
-mod state_folders;
 mod study_file;
 
 use std::process::ExitCode;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout, timeout_at};
+use tracing::Instrument;
 
 use crate::job::Job;
 use crate::supervisor::{Declared, Supervisor};
@@ -59,15 +60,17 @@ impl ChildTrainer {
         let state = Supervisor::new(program, words.collect(), variables, timeout, queue, report);
         let (first, has_task) = (state.spawn()?, state.has_task.subscribe());
         let mut supervisor = JoinSet::new();
-        supervisor.spawn(state.run(first));
+        supervisor.spawn(state.run(first).in_current_span());
         Ok(Self { jobs: Some(jobs), declared, has_task, supervisor, samples: Samples::Steady })
     }
 
-    /// Kills the trainer, and all that it started. Unlike dropping it, this returns only once they have been sent the signal.
-    ///
-    /// A script often saves a checkpoint just after it submits, so this first lets it return to its loop.
-    pub async fn kill_when_idle(mut self) {
+    /// Lets the script return to its loop. It often saves a checkpoint just after it submits.
+    pub async fn until_idle(&mut self) {
         _ = timeout(AFTER_A_TASK, self.has_task.wait_for(|has_task| !has_task)).await;
+    }
+
+    /// Kills the trainer, and all that it started. Unlike dropping it, this returns only once they have been sent the signal.
+    pub async fn kill(mut self) {
         self.supervisor.shutdown().await;
     }
 }

@@ -16,6 +16,8 @@ mod supervisor;
 mod watchdog;
 mod wire;
 
+use std::time::Duration;
+
 pub use child::ChildTrainer;
 pub use confinement::{Confinement, Method};
 pub use failure::Failure;
@@ -30,11 +32,30 @@ pub trait Trainer: Send + 'static {
     /// After a failure to start, calling again waits for the next attempt.
     fn samples(&mut self) -> impl Future<Output = Result<u64, Failure>> + Send;
 
+    /// Waits until this trainer may use the machine, which it may share with those of other studies. Keep the result while
+    /// it trains.
+    fn take_turn(&mut self) -> impl Future<Output = Turn> + Send {
+        async { Turn::new((), Duration::ZERO) }
+    }
+
     /// Trains once. Dropping the future cancels the work, and its result never reaches a later call.
     fn train(&mut self, task: Task) -> impl Future<Output = Result<Trained, Failure>> + Send;
 
     /// Says that the study is over, and waits a bounded time for the trainer to wind up.
     fn finish(&mut self) -> impl Future<Output = ()> + Send {
         async {}
+    }
+}
+
+/// A trainer's turn on the machine, which ends when this is dropped.
+pub struct Turn {
+    /// How long the trainer had to wait for it.
+    pub waited: Duration,
+    _guard: Box<dyn Send + Sync>,
+}
+
+impl Turn {
+    pub fn new(guard: impl Send + Sync + 'static, waited: Duration) -> Self {
+        Self { waited, _guard: Box::new(guard) }
     }
 }

@@ -151,26 +151,37 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         }
     }
 
-    pub async fn run(mut self, site: Site, receipt_checker: ReceiptChecker) -> Result<(), Stopped> {
+    pub async fn run(
+        mut self,
+        site: Site,
+        receipt_checker: ReceiptChecker,
+        stop: CancellationToken,
+    ) -> Result<(), Stopped> {
         let (nodes, evidence) = (self.nodes.clone(), self.evidence.clone());
         self.spawn(async move { receipt_checker.run(&nodes, &evidence).await.map(|()| None) });
         let nodes = self.nodes.clone();
         tokio::select! {
-            result = self.take_part(site) => result?,
+            result = self.take_part(site, &stop) => result?,
             shut_out = upkeep::run(&nodes) => return Err(shut_out.into()),
         }
         info!("the study has ended");
         self.wind_up().await
     }
 
-    async fn take_part(&mut self, mut site: Site) -> Result<(), Stopped> {
+    async fn take_part(&mut self, mut site: Site, stop: &CancellationToken) -> Result<(), Stopped> {
         self.await_trainer(site.name().clone());
         // An upload, shares or an answer that the site still owes need no trainer. Otherwise it has no reason to poll yet.
         let mut is_polling = site.open_round().is_some() || site.may_owe_answers();
         if is_polling {
             self.poll(&site, Duration::ZERO);
         }
-        while let Some(mut input) = next_input(&mut self.tasks).await? {
+        loop {
+            let input = tokio::select! {
+                biased;
+                () = stop.cancelled(), if site.open_round().is_none() => return Err(Stopped::BetweenRounds),
+                input = next_input(&mut self.tasks) => input?,
+            };
+            let mut input = input.expect("a poll or the trainer's start is always under way");
             let was_site_events = matches!(input, Input::SiteEvents(_));
             let was_samples = matches!(input, Input::Samples(_));
             let is_quick = matches!(input, Input::SiteEvents(SiteEvents { leader: Some(_), .. }));
@@ -186,7 +197,9 @@ impl<T: Trainer, L: Link> Driver<T, L> {
                 self.check_approval(site_events).await?;
                 self.policy_filter.filter(&site, site_events);
                 self.await_changing_samples();
-                let may_join = self.trainer_ready.is_cancelled() && self.policy_filter.trains_now();
+                let may_join = self.trainer_ready.is_cancelled()
+                    && self.policy_filter.trains_now()
+                    && !stop.is_cancelled();
                 if !may_join && put_off_new_round(&site, site_events) {
                     // A node answers at once for as long as that round lasts.
                     pause = self.hold;
@@ -224,7 +237,6 @@ impl<T: Trainer, L: Link> Driver<T, L> {
                 self.poll(&site, pause);
             }
         }
-        unreachable!("a poll or the trainer's start is always under way")
     }
 
     fn await_trainer(&mut self, site: Name) {

@@ -13,7 +13,7 @@ pub const ACCUSATION: &str = "accusation";
 #[derive(Clone)]
 pub(super) struct Evidence(Disk);
 
-pub(super) const FILE: &str = "evidence.json";
+pub const FILE: &str = "evidence.json";
 
 impl Evidence {
     /// Fails if there is some already, so that a service manager's restart does not hush it up.

@@ -22,7 +22,7 @@ pub fn accept_restore(disk: &Disk) -> io::Result<[PathBuf; 2]> {
     }
     let [kept_receipts, kept_evidence] =
         [receipts::FILE, evidence::FILE].map(|name| format!("{KEPT}{}-{name}", Time::now().0));
-    disk.remove(store::FILE)?;
+    store::forget(disk)?;
     disk.remove(kept_upload::FILE)?;
     disk.open_or_create(receipts::FILE)?;
     disk.rename(receipts::FILE, &kept_receipts)?;

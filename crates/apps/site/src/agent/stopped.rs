@@ -36,6 +36,8 @@ pub enum Stopped {
     NotInSeries(Name),
     #[error("the site cannot tell whether its study is still approved: {0}")]
     ApprovalUnreadable(KitError),
+    #[error("the agent was asked to stop between two rounds")]
+    BetweenRounds,
     #[error(transparent)]
     Budget(#[from] BudgetError),
     #[error(transparent)]
@@ -76,6 +78,7 @@ impl Stopped {
             | Self::HistoryRewritten { .. } => true,
             Self::NotASite(_)
             | Self::NoNodes
+            | Self::BetweenRounds
             | Self::ApprovalUnreadable(_)
             | Self::Disk(_)
             | Self::ForeignState(_)

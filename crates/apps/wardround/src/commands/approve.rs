@@ -9,9 +9,10 @@ use wardround_program::files;
 use wardround_program::output::Output;
 use wardround_protocol::{Charter, runs_of};
 use wardround_site::policy::Policy;
+use wardround_site::studies::erase_secrets_of_left_studies;
 
 use crate::commands::budget::ChargeArgs;
-use crate::{left_studies, plain_words};
+use crate::plain_words;
 
 #[derive(clap::Args)]
 #[command(
@@ -40,7 +41,7 @@ pub fn run(
 ) -> Result<()> {
     let approvals = Approvals::in_kit(&kit_dir);
     if let Some(study) = study {
-        return withdraw(&approvals, &study, output).inspect(|()| left_studies::erase_secrets(&kit_dir));
+        return withdraw(&approvals, &study, output).inspect(|()| erase_secrets_of_left_studies(&kit_dir));
     }
     let kit = Kit::load(&kit_dir)?;
     let signed = read_charter(&charter.expect("clap requires a charter or --withdraw"), &kit)?;

@@ -8,7 +8,8 @@ use wardround_disk::Disk;
 use wardround_identity::{Admission, EnrolmentRequest, Kit, Name, NodeAddress, PublicKey, RequestFile};
 use wardround_program::files;
 use wardround_program::output::Output;
-use wardround_site::{give_up_local_tensors, is_state_folder};
+use wardround_site::studies::folders_under;
+use wardround_site::{EVIDENCE_FILE, give_up_local_tensors};
 
 use crate::commands::alliance::read_rotation;
 
@@ -92,19 +93,19 @@ pub fn read_admission(path: &Path) -> Result<Admission> {
     files::read_json(path, "an admission from `wardround alliance admit`")
 }
 
-/// The folder of a series has a subfolder for each run, and its agent has stopped over one of them.
+/// An agent for several studies has a folder for each, and a restore may have stopped any number of them.
 fn accept_restore(state: &Path, output: Output) -> Result<()> {
-    let runs = std::fs::read_dir(state).with_context(|| format!("cannot read {}", state.display()))?;
-    let runs = runs.flatten().map(|run| run.path()).filter(|_| !is_state_folder(state));
-    let stopped = runs.filter(|run| is_state_folder(run) && run.join("evidence.json").exists()).min();
-    let [evidence, receipts] =
-        wardround_site::accept_restore(&Disk::open(stopped.as_deref().unwrap_or(state))?)?;
-    let text = format!(
-        "Start the site again. Give {} and {} to the auditor.",
-        evidence.display(),
-        receipts.display()
-    );
-    output.print(json!({ "evidence": evidence, "receipts": receipts }), text)
+    let mut stopped = folders_under(state).with_context(|| format!("cannot read {}", state.display()))?;
+    stopped.retain(|folder| folder.join(EVIDENCE_FILE).exists());
+    let first = stopped.first().map_or(state, PathBuf::as_path);
+    let [evidence, receipts] = wardround_site::accept_restore(&Disk::open(first)?)?;
+    let mut kept = vec![evidence.clone(), receipts.clone()];
+    for folder in stopped.iter().skip(1) {
+        kept.extend(wardround_site::accept_restore(&Disk::open(folder)?)?);
+    }
+    let files = Vec::from_iter(kept.iter().map(|file| file.display().to_string())).join(" and ");
+    let text = format!("Start the site again, unless it is running with --all. Give {files} to the auditor.");
+    output.print(json!({ "evidence": evidence, "receipts": receipts, "files": kept }), text)
 }
 
 fn accept_loss(state: &Path, output: Output) -> Result<()> {

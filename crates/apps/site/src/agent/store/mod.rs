@@ -23,7 +23,7 @@ use super::stopped::Stopped;
 use crate::machine::{Identity, Memory};
 
 #[derive(Clone)]
-pub(super) struct MemoryFile {
+pub(crate) struct MemoryFile {
     file: Arc<File>,
     owner: Owner,
     /// Encrypts the secrets. Erasing them takes no key.
@@ -100,6 +100,18 @@ pub(super) fn is_of_an_earlier_release(disk: &Disk) -> io::Result<bool> {
     Ok(disk.has_format() && disk.format(STATE_FORMATS.newest)? < STATE_FORMATS.newest)
 }
 
+/// Empties the memory in a state folder that no agent is using. It still says whose folder that is.
+pub(super) fn forget(disk: &Disk) -> io::Result<()> {
+    match disk.read(FILE).ok().and_then(newest) {
+        Some(Saved { owner, .. }) => disk.write_atomically(FILE, &empty_file(&owner)),
+        None => disk.remove(FILE),
+    }
+}
+
+fn empty_file(owner: &Owner) -> Vec<u8> {
+    encode(0, owner, &Memory::default()).repeat(COPIES as usize)
+}
+
 /// Overwrites the secrets in a state folder that no agent is using.
 pub(super) fn erase_secrets(disk: &Disk) -> io::Result<()> {
     let Some(Saved { serial, owner, mut memory }) = disk.read(FILE).ok().and_then(newest) else {
@@ -120,7 +132,7 @@ impl MemoryFile {
         let owner = Owner { root: me.root, site: me.name.clone(), study };
         let bytes = match disk.read(FILE) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
-                let empty = encode(0, &owner, &Memory::default()).repeat(COPIES as usize);
+                let empty = empty_file(&owner);
                 disk.write_atomically(FILE, &empty).map(|()| empty)
             }
             read => read,

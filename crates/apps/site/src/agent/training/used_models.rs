@@ -4,7 +4,7 @@
 //! hospitals that are in both are the ones that can see it coming, and without them no update cancels.
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, ErrorKind, Write};
+use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
@@ -36,20 +36,6 @@ pub(crate) struct UsedModels {
 }
 
 const FILE: &str = "used-models.jsonl";
-
-/// Whether any agent of this kit has made an update for this charter. A read-only kit has recorded none.
-pub fn has_trained_for(kit: &Path, charter: Digest) -> io::Result<bool> {
-    let file = match File::open(kit.join(FILE)) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
-        opened => opened?,
-    };
-    for line in BufReader::new(file).split(b'\n') {
-        if serde_json::from_slice(&line?).is_ok_and(|used: UsedModel| used.charter == charter) {
-            return Ok(true);
-        }
-    }
-    Ok(false)
-}
 
 impl UsedModel {
     pub fn new(charter: &Charter, model: &Base) -> io::Result<Self> {

@@ -2,17 +2,17 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use wardround_client::Client;
 use wardround_identity::{Approval, Approvals, Kit, NoApproval};
 use wardround_protocol::Status;
 use wardround_site::check_state_owner;
 use wardround_site::policy::Policy;
+use wardround_site::studies::listed_folders::folder_of_run;
+use wardround_site::studies::{Assignment, folder_for};
 
 use super::{Args, Finding};
-use crate::assignment::Assignment;
 use crate::commands::study::signed_terms;
-use crate::state_folders::folder_of_run;
 
 const APPROVE: &str =
     "Get the study's charter from the alliance, and read it with `wardround approve --show`.";
@@ -21,7 +21,8 @@ const WILL_NOT_START: &str = "The agent will not start until then.";
 /// `studies` are those that the cluster has started for this site, if it answered.
 pub async fn check(args: &Args, kit: &Kit, studies: &[Status]) -> Vec<Finding> {
     // A study that was asked for by name may be yet to start, beside others that are running.
-    let any_running = studies.iter().rfind(|status| !status.finished).filter(|_| args.study.is_none());
+    let any_running =
+        studies.iter().rfind(|status| !status.finished).filter(|_| args.study.is_none() && !args.all);
     let work = match work_of_the_agent(args) {
         Ok(work) => work,
         // A hospital usually enrols before there is a study to approve.
@@ -68,8 +69,19 @@ pub async fn check(args: &Args, kit: &Kit, studies: &[Status]) -> Vec<Finding> {
     findings
 }
 
-/// The approval of the agent's study, or of each run of its series, with the state folder for it.
-fn work_of_the_agent(Args { kit, state, study, .. }: &Args) -> Result<Vec<(Approval, Option<PathBuf>)>> {
+/// The approval of each study that the agent works for, with the state folder for it.
+fn work_of_the_agent(Args { kit, state, study, all, .. }: &Args) -> Result<Vec<(Approval, Option<PathBuf>)>> {
+    if *all && study.is_none() {
+        let approvals = Approvals::in_kit(kit);
+        let with_folder = |study| -> Result<_> {
+            let approval = approvals.choose(Some(&study))?;
+            let folder = state.as_ref().map(|state| folder_for(state, &approval)).transpose()?;
+            Ok((approval, folder))
+        };
+        let studies = approvals.studies()?;
+        ensure!(!studies.is_empty(), NoApproval::None { kit: kit.clone() });
+        return studies.into_iter().map(with_folder).collect();
+    }
     let series = match Assignment::of(kit, study.as_ref(), state.as_deref())? {
         Assignment::Study(approval) => return Ok(vec![(approval, state.clone())]),
         Assignment::Series(series) => series,

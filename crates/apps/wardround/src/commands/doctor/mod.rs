@@ -34,6 +34,9 @@ pub struct Args {
     /// The approved study that a site would work for. It may be left out while only one is approved
     #[arg(long, value_name = "NAME")]
     study: Option<Name>,
+    /// Check an agent for all approved studies
+    #[arg(long)]
+    all: bool,
     /// Let the trainer train once on the first model of this study.toml. The result goes nowhere
     #[arg(long, value_name = "FILE", requires = "trainer")]
     study_file: Option<PathBuf>,
@@ -94,7 +97,7 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
         let study = args.study_file.map(|path| crate::study_file::load(&path)?.define_as_signed(Time::now()));
         let study = study.transpose()?;
         let variables =
-            Vec::from_iter(kit.iter().flat_map(|kit| crate::confined_trainer::naming(&kit.name())));
+            Vec::from_iter(kit.iter().flat_map(|kit| wardround_site::studies::naming(&kit.name())));
         let found = trainer::check(&trainer, variables.clone(), args.start_within, study.as_ref()).await?;
         let trains = found.iter().all(|finding| finding.level != Level::Problem);
         report(found);

@@ -23,7 +23,7 @@ const TOLERANCE: f64 = 1.001;
 const SHARE_OF_TIME: f64 = 0.25;
 
 /// The words that confine a trainer, which must come first, and the trainer's own.
-pub type Command<'a> = (&'a [OsString], &'a [OsString], &'a crate::confined_trainer::Variables);
+pub type Command<'a> = (&'a [OsString], &'a [OsString], &'a wardround_site::studies::Variables);
 
 struct Run {
     samples: u64,

@@ -12,7 +12,7 @@ use wardround_protocol::Risk;
 use wardround_trainer::{ChildTrainer, Task, Timeouts, Trainer};
 
 use super::{Finding, Level};
-use crate::confined_trainer::Variables;
+use wardround_site::studies::Variables;
 
 pub async fn check(
     command: &[OsString],

@@ -20,7 +20,7 @@ use self::account::Study;
 use self::audit_log::AuditCheck;
 use super::budget;
 use crate::session::Session;
-use crate::state_folders;
+use wardround_site::studies::{interim_folder, listed_folders};
 
 #[derive(clap::Args)]
 #[command(
@@ -61,9 +61,12 @@ pub async fn run(Args { session, state, audit, offline, rounds }: Args, output: 
         studies.entry(study).or_default().approved_charter = charter;
     }
     // A folder that was used again belongs to the study that used it last.
-    let known = state_folders::in_kit(kit_dir)?.into_iter().map(|known| (known.study, known.folder));
+    let known = listed_folders::in_kit(kit_dir)?.into_iter().map(|known| (known.study, known.folder));
     let (mut folders, mut displaced) = (BTreeMap::new(), Vec::new());
-    for (study, folder) in known.chain(state) {
+    let known = Vec::from_iter(known);
+    let in_kit = known.iter().map(|(study, _)| (study.clone(), interim_folder(kit_dir, study)));
+    let in_kit = Vec::from_iter(in_kit.filter(|(_, folder)| folder.is_dir()));
+    for (study, folder) in known.into_iter().chain(in_kit).chain(state) {
         studies.entry(study.clone()).or_default();
         let folder = folder.canonicalize().unwrap_or(folder);
         let earlier = folders.insert(folder.clone(), study.clone()).filter(|earlier| *earlier != study);

@@ -10,7 +10,7 @@ use axum::http::{StatusCode, header};
 use axum::routing::get;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use serde::Serialize;
 use tokio::net::TcpListener;
@@ -32,7 +32,7 @@ pub async fn start(address: SocketAddr, vitals: Arc<Vitals>, longest_poll: Durat
         .route("/readyz", get(async move || readiness(&vitals.read(), patience)))
         .route(
             "/metrics",
-            get(async move || ([(header::CONTENT_TYPE, OPEN_METRICS)], metrics(&scraped.read(), patience))),
+            get(async move || ([(header::CONTENT_TYPE, OPEN_METRICS)], metrics(&scraped, patience))),
         );
     tokio::spawn(wardround_net::serve_plain(listener, router));
     Ok(())
@@ -61,8 +61,8 @@ fn is_in_touch(now: &Readings, patience: Duration) -> bool {
     now.refusal.is_none() && now.heard_at.is_some_and(|at| at.elapsed() < patience)
 }
 
-fn metrics(now: &Readings, patience: Duration) -> String {
-    let mut registry = Registry::with_prefix("wardround_site");
+fn metrics(vitals: &Vitals, patience: Duration) -> String {
+    let (now, mut registry) = (&vitals.read(), Registry::with_prefix("wardround_site"));
     let membership_left = now.membership_ends.map_or(0, |end| end.since(Time::now()).as_secs());
     for (name, help, value) in [
         (
@@ -85,6 +85,18 @@ fn metrics(now: &Readings, patience: Duration) -> String {
     }
     registry.register("withdrawals", "Rounds that it gave up", by("cause", &now.withdrawals));
     registry.register("refusals", "Uploads that the coordinator refused", by("reason", &now.refusals));
+    let [rounds, failed] = [(); 2].map(|()| Family::<_, Gauge>::default());
+    for (study, now) in vitals.read_studies() {
+        let label = [("study", study.to_string())];
+        rounds.get_or_create(&label).set(now.round as i64);
+        failed.get_or_create(&label).set(now.failure.is_some().into());
+    }
+    registry.register("study_round", "With --all, each study's newest round that it has heard of", rounds);
+    registry.register(
+        "study_failed",
+        "With --all, whether the work for a study has stopped; the log says why",
+        failed,
+    );
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string takes any text");
     text

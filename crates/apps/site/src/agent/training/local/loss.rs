@@ -22,11 +22,6 @@ pub fn give_up_local_tensors(folder: &Path) -> io::Result<bool> {
     Ok(!notes.is_empty())
 }
 
-/// Whether the agent with this state folder withdraws for want of local tensors.
-pub fn lacks_local_tensors(folder: &Path) -> bool {
-    notes(&Disk::look_at(folder)).is_ok_and(|notes| !notes.is_empty())
-}
-
 pub fn is_given_up(disk: &Disk, lost: &StudyVersion) -> io::Result<bool> {
     Ok(disk.list()?.contains(&name(GIVEN_UP, lost)))
 }

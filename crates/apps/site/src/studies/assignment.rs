@@ -2,11 +2,11 @@
 
 use std::path::Path;
 
+use crate::agent::{charter_served_by, check_state_owner, is_state_folder};
 use anyhow::{Result, ensure};
 use wardround_identity::{Approval, Approvals, Kit, Name};
-use wardround_site::{charter_served_by, check_state_owner, is_state_folder};
 
-use crate::state_folders::{self, folder_of_run};
+use super::listed_folders::{self, folder_of_run};
 
 pub enum Assignment {
     Study(Approval),
@@ -61,7 +61,7 @@ fn check_no_other_study_was_meant(state: &Path, approval: &Approval) -> Result<(
     // The agent itself refuses a folder that has joined a round.
     let is_free = check_state_owner(state, &Kit::load(kit)?, approval.charter).is_ok();
     ensure!(
-        !is_free || state_folders::last_study_in(kit, state)?.as_ref() == Some(study),
+        !is_free || listed_folders::last_study_in(kit, state)?.as_ref() == Some(study),
         "the agent in {} was started for a charter that is no longer approved. If its trainer and records are meant for \
          {study}, start it with `--study {study}`",
         state.display()

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::path::Path;
 
+use crate::budget::Budget;
 use anyhow::{Result, bail};
 use tokio::time::sleep;
 use tracing::warn;
@@ -16,7 +17,6 @@ use wardround_client::Client;
 use wardround_identity::{Digest, Kit, Name, PublicKey, Signed};
 use wardround_protocol::privacy::Privacy;
 use wardround_protocol::{AllianceEvent, AuditQuery, Event, Line, Upload};
-use wardround_site::budget::Budget;
 
 /// Raises each study's count to the log's. It waits for as long as the log cannot be read.
 pub async fn charge_forgotten_uploads(kit_dir: &Path) -> Result<()> {

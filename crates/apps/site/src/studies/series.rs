@@ -4,28 +4,24 @@
 //! close together could split the hospitals, and leave neither with a quorum. A run that is extended after its end
 //! counts as started again, since the agents have gone on to others. The cluster keeps that order, so that all agents agree.
 
-use std::convert::Infallible;
-use std::future::pending;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 
+use crate::agent::{Stopped, has_worked_for};
 use anyhow::Result;
 use tokio::time::sleep;
 use tracing::{debug, info, warn};
 use wardround_client::Client;
-use wardround_identity::{Approval, Approvals, Kit, Name};
+use wardround_identity::{Approvals, Kit, Name};
 use wardround_protocol::Status;
-use wardround_site::{Stopped, has_worked_for};
 
 use super::ended_runs::EndedRuns;
-use crate::state_folders::{self, HasAnAgent, folder_of_run};
+use super::listed_folders::{self, HasAnAgent, folder_of_run};
 
 /// How often an agent asks whether a run has been started.
 const ASK_EVERY: Duration = Duration::from_secs(5);
 /// How often an agent that works for a run asks whether that has kept its place.
 const CHECK_EVERY: Duration = Duration::from_secs(30);
-/// How often an agent looks whether it, or another of its kit, has joined a run.
-const WATCH_EVERY: Duration = Duration::from_millis(500);
 
 /// Calls `work_for` with each approved run of the series, until all have ended.
 pub async fn work_through(
@@ -41,7 +37,6 @@ pub async fn work_through(
         // Until a run is started, the agent waits as it would for any study. That keeps its certificate fresh.
         let outcome = tokio::select! {
             outcome = work_for(&run) => outcome,
-            never = watch_other_agents(kit, state, series, &run) => match never {},
             other = runs.until_another_is_next(&run, turn) => {
                 info!("no longer waiting for {run}");
                 next = other?;
@@ -59,12 +54,6 @@ pub async fn work_through(
         {
             return Err(error);
         }
-        if matches!(error.downcast_ref(), Some(HasAnAgent::HasItsState(..)))
-            && let Some(approval) = Approvals::in_kit(kit).get(&run)?
-            && let Err(error) = state_folders::note_other_agent(&approval, state)
-        {
-            warn!(%error, "cannot note that {run} is another agent's");
-        }
         runs.left.push(run);
         next = runs.next().await?;
         // The hospital may mean a run to have an agent of its own, but not this agent to have no run at all.
@@ -74,36 +63,6 @@ pub async fn work_through(
         warn!("{error}; going on to any other runs");
     }
     Ok(())
-}
-
-/// Once this folder has taken part in its study, shows that to any agent for a series.
-pub async fn show_once_joined(approval: Approval, folder: PathBuf) -> Infallible {
-    while !has_worked_for(&folder, approval.charter) {
-        sleep(WATCH_EVERY).await;
-    }
-    let _shown = state_folders::show_having_joined(&approval);
-    pending().await
-}
-
-/// Notes the runs that the kit's other agents have joined, while the kit is read-only and so records nothing itself.
-async fn watch_other_agents(kit: &Path, state: &Path, series: &Name, own: &Name) -> Infallible {
-    let look = || -> Result<()> {
-        let approvals = Approvals::in_kit(kit);
-        for run in approvals.runs_of(series)? {
-            if let Some(approval) = approvals.get(&run)?
-                && state_folders::has_an_agent_joined(&approval)?
-                && run != *own
-            {
-                state_folders::note_other_agent(&approval, state)?;
-            }
-        }
-        Ok(())
-    };
-    while state_folders::in_kit(kit).is_ok_and(|listed| listed.is_empty()) {
-        _ = look().inspect_err(|error| debug!("cannot look for other agents: {error:#}"));
-        sleep(WATCH_EVERY).await;
-    }
-    pending().await
 }
 
 struct Runs<'a> {
@@ -140,7 +99,7 @@ impl Runs<'_> {
         // No other agent can go on with a run that this one has begun, so this one must not take theirs meanwhile.
         if remaining.iter().chain(&ended).any(|run| is_under_way(run) && self.has_begun(run)) {
             let is_anothers =
-                |run: &Name| state_folders::has_another_folder(self.kit, run, self.state).unwrap_or(false);
+                |run: &Name| listed_folders::has_another_folder(self.kit, run, self.state).unwrap_or(false);
             remaining.retain(|run| self.has_begun(run) || !is_anothers(run));
         }
         let is_among =

@@ -8,14 +8,13 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
+use crate::agent::{has_worked_for, is_state_folder};
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Approval, Kit, Name, open_in_kit};
-use wardround_protocol::Origin;
-use wardround_site::{has_served, has_trained_for, has_worked_for, is_state_folder};
+use wardround_identity::{Approval, Name, open_in_kit};
 
 #[derive(PartialEq, Serialize, Deserialize)]
 pub struct StateFolder {
@@ -77,14 +76,6 @@ pub fn all_on_disk(kit: &Path) -> io::Result<BTreeSet<PathBuf>> {
     Ok(listed)
 }
 
-/// Finds the folders that have served an earlier study, among the kit's and those in `state`.
-pub fn finder(kit: PathBuf, site: Kit, state: PathBuf) -> impl Fn(&Origin) -> Vec<PathBuf> {
-    move |origin| {
-        let folders = all_on_disk(&kit).unwrap_or_default().into_iter().chain(folders_in(&state));
-        folders.filter(|folder| has_served(folder, &site, origin.charter)).collect()
-    }
-}
-
 /// Lists a folder, unless it is the last that is listed for its study. One that is new under an old name gets a second line.
 /// Several agents may start at once, so the line is appended in one write.
 pub fn add(kit: &Path, new: &StateFolder) -> io::Result<()> {
@@ -109,6 +100,26 @@ pub fn add(kit: &Path, new: &StateFolder) -> io::Result<()> {
 pub fn last_study_in(kit: &Path, folder: &Path) -> io::Result<Option<Name>> {
     let folder = resolved(folder);
     Ok(in_kit(kit)?.into_iter().rfind(|it| it.folder == folder).map(|it| it.study))
+}
+
+/// The folder that this study last used, under the name that it has now. It is `None` if that has gone, or has another study.
+pub fn last_used_for(kit: &Path, study: &Name) -> io::Result<Option<PathBuf>> {
+    let Some(last) = last_listed(kit, study)? else { return Ok(None) };
+    let is_renamed = |folder: &PathBuf| {
+        let found = StateFolder::new(study.clone(), folder.clone());
+        last.born.is_some() && found.is_ok_and(|found| (found.inode, found.born) == (last.inode, last.born))
+    };
+    if is_renamed(&last.folder) {
+        return Ok(Some(last.folder));
+    }
+    let is_still_its_own = last.folder.is_dir() && last_study_in(kit, &last.folder)?.as_ref() == Some(study);
+    // The hospital may have moved its kit and its state folders together.
+    let beside_the_kit = resolved(kit).parent().map(folders_in).into_iter().flatten();
+    Ok(all_on_disk(kit)?
+        .into_iter()
+        .chain(beside_the_kit)
+        .find(is_renamed)
+        .or(is_still_its_own.then_some(last.folder)))
 }
 
 /// The folder in which an agent has last taken up this study.
@@ -155,47 +166,16 @@ pub enum HasAnAgent {
         "another agent of this kit keeps the state of {0} in {1}; start that agent, or make that folder the subfolder {0} of this one's --state"
     )]
     HasItsState(Name, PathBuf),
-    #[error(
-        "this hospital has worked for {run} in a folder that was moved or lost; start that folder's agent, or make that folder \
-         the subfolder {run} of this one's --state. If it is lost, create the empty file {}, and restart this agent, \
-         which then goes on without the run's local tensors and receipts",
-        .accept_loss.display()
-    )]
-    StateNotFound { run: Name, accept_loss: PathBuf },
 }
 
-/// Fails if this run of a series was begun outside `state`, the folder of an agent for the series. Another folder then has
-/// the run's local tensors and receipts. One that was moved looks like one that was lost, so only the hospital can give it up.
+/// Fails if the kit lists a folder outside `state`, the folder of an agent for a series, that has this run's state.
 pub fn leave_run_to_its_folder(approval: &Approval, state: &Path) -> anyhow::Result<()> {
-    let (kit, run, own) = (approval.kit(), &approval.study, folder_of_run(state, &approval.study));
-    if has_worked_for(&own, approval.charter) {
-        return Ok(());
-    }
-    let has_the_run = |it: &StateFolder| it.study == *run && has_worked_for(&it.folder, approval.charter);
-    if let Some(other) = in_kit(kit)?.into_iter().find(has_the_run) {
-        return Err(HasAnAgent::HasItsState(other.study, other.folder).into());
-    }
-    let has_met_its_agent = note_of_other_agent(approval, state).exists();
-    let is_elsewhere = match last_listed(kit, run)? {
-        Some(last) => {
-            (has_met_its_agent || last.folder != resolved(&own)) && has_trained_for(kit, approval.charter)?
-        }
-        // A read-only kit records nothing.
-        None => has_met_its_agent,
-    };
-    let accept_loss = state.join(format!("accept-loss-{run}"));
-    if is_elsewhere && !accept_loss.exists() {
-        return Err(HasAnAgent::StateNotFound { run: run.clone(), accept_loss }.into());
-    }
-    Ok(())
-}
-
-/// Notes in the folder of an agent for a series that another agent has taken part in this run. The note moves with the folder.
-pub fn note_other_agent(approval: &Approval, state: &Path) -> io::Result<()> {
-    fs::DirBuilder::new().recursive(true).mode(0o700).create(state)?;
-    match File::create_new(note_of_other_agent(approval, state)) {
-        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
-        created => created.and_then(|_| File::open(state)?.sync_all()),
+    let has_the_run = |folder: &Path| has_worked_for(folder, approval.charter);
+    let other =
+        in_kit(approval.kit())?.into_iter().find(|it| it.study == approval.study && has_the_run(&it.folder));
+    match other.filter(|_| !has_the_run(&folder_of_run(state, &approval.study))) {
+        Some(other) => Err(HasAnAgent::HasItsState(other.study, other.folder).into()),
+        None => Ok(()),
     }
 }
 
@@ -203,10 +183,6 @@ pub fn note_other_agent(approval: &Approval, state: &Path) -> io::Result<()> {
 pub fn has_another_folder(kit: &Path, run: &Name, state: &Path) -> io::Result<bool> {
     let own = resolved(&folder_of_run(state, run));
     Ok(last_listed(kit, run)?.is_some_and(|last| last.folder != own && is_state_folder(&last.folder)))
-}
-
-fn note_of_other_agent(approval: &Approval, state: &Path) -> PathBuf {
-    state.join(format!("elsewhere-{}-{:.16}", approval.study, approval.charter.to_string()))
 }
 
 /// The path as the kit would list it, even if its last parts do not exist yet.
@@ -233,18 +209,6 @@ pub fn become_the_agent_for(approval: &Approval) -> Result<Option<File>, HasAnAg
     }
 }
 
-/// Shows the kit's other agents that this one has taken part in its study, until the result is dropped.
-pub fn show_having_joined(approval: &Approval) -> io::Result<File> {
-    let kit = File::open(approval.kit())?;
-    lock_range(&kit, libc::F_OFD_SETLK, libc::F_RDLCK, byte_of(approval) + 1, 1).map(|_| kit)
-}
-
-/// Whether a running agent [shows that](show_having_joined).
-pub fn has_an_agent_joined(approval: &Approval) -> io::Result<bool> {
-    let kit = File::open(approval.kit())?;
-    Ok(lock_range(&kit, libc::F_OFD_GETLK, libc::F_WRLCK, byte_of(approval) + 1, 1)? != libc::F_UNLCK)
-}
-
 fn byte_of(approval: &Approval) -> u64 {
     u64::from_le_bytes(*approval.charter.as_bytes().first_chunk().expect("a digest is longer")) >> 2
 }
@@ -264,7 +228,7 @@ fn lock_range(file: &File, command: i32, kind: i32, start: u64, length: i64) -> 
     }
 }
 
-fn folders_in(parent: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+pub(super) fn folders_in(parent: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     let entries = fs::read_dir(parent).into_iter().flatten().flatten();
     entries.filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_dir())).map(|entry| entry.path())
 }

@@ -5,14 +5,15 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use crate::agent::{charter_served_by, check_state_owner, erase_round_secrets};
 use anyhow::Result;
 use tracing::warn;
 use wardround_disk::Disk;
 use wardround_identity::{Approval, Approvals, Kit};
 use wardround_net::blocking;
-use wardround_site::{charter_served_by, check_state_owner, erase_round_secrets};
 
-use crate::state_folders;
+use super::interim;
+use super::listed_folders::{self, StateFolder};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 const LONGEST_EXIT: Duration = Duration::from_secs(30);
@@ -52,10 +53,11 @@ fn folders(kit_dir: &Path) -> Result<Vec<PathBuf>> {
         let left = charter_served_by(folder).filter(|charter| !approved.contains(charter));
         left.is_some_and(|charter| check_state_owner(folder, &kit, charter).is_ok())
     };
-    Ok(state_folders::in_kit(kit_dir)?.into_iter().map(|listed| listed.folder).filter(is_left).collect())
+    let with_interim = |it: StateFolder| [interim::folder(kit_dir, &it.study), it.folder];
+    Ok(listed_folders::in_kit(kit_dir)?.into_iter().flat_map(with_interim).filter(is_left).collect())
 }
 
-fn open_when_free(folder: &Path) -> io::Result<Disk> {
+pub fn open_when_free(folder: &Path) -> io::Result<Disk> {
     let began = Instant::now();
     loop {
         match Disk::open(folder) {

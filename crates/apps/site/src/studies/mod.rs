@@ -1,0 +1,73 @@
+//! Which studies a hospital's agent serves, in which folders, and with which trainers.
+//!
+//! [`Studies`] runs an [`Agent`](crate::Agent) for each study. `one` does that for a single study, `series` for the runs of a
+//! series in turn, and `all` for every approved study side by side. `recipe` chooses a study's trainer, and
+//! `managed_trainer` starts and stops it. `place` finds a study's state folder, and `listed_folders` is the kit's record
+//! of those. Processes and connections come from a [`Host`], so that a simulator can supply its own.
+
+mod all;
+mod assignment;
+mod ended_runs;
+mod host;
+mod interim;
+mod left;
+pub mod listed_folders;
+mod managed_trainer;
+mod one;
+mod place;
+mod recipe;
+mod seats;
+mod series;
+mod spent_by_the_log;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::Result;
+use wardround_identity::Name;
+
+pub use self::assignment::Assignment;
+pub use self::host::{Host, Started};
+pub use self::interim::folder as interim_folder;
+pub use self::left::erase_secrets as erase_secrets_of_left_studies;
+pub use self::one::Options;
+use self::one::{Hospital, Work};
+pub use self::place::{folder_for, folders_under};
+pub use self::recipe::{Recipe, Variables, naming};
+
+/// A hospital's agent.
+pub struct Studies<H>(Arc<Hospital<H>>);
+
+impl<H: Host> Studies<H> {
+    pub fn new(options: Options, host: H) -> Result<Self> {
+        let hospital = Hospital::new(options, host)?;
+        left::erase_secrets(&hospital.options.kit);
+        Ok(Self(Arc::new(hospital)))
+    }
+
+    /// Works for the study or the series of this name, or else for the only one that could be meant, until it ends.
+    pub async fn serve_one(&self, name: Option<&Name>) -> Result<()> {
+        let Options { kit, state, .. } = &self.0.options;
+        let work_for = async |study: &Name, series: Option<&Name>, folder: &Path| {
+            let work =
+                Work { study: study.clone(), series: series.cloned(), folder: folder.into(), seats: None };
+            self.0.work_for(work).await
+        };
+        match Assignment::of(kit, name, Some(state))? {
+            Assignment::Study(approval) => {
+                work_for(&approval.study, None, &place::folder_of_single(state, &approval)?).await
+            }
+            Assignment::Series(series) => {
+                let work_for_run = async |run: &Name| {
+                    work_for(run, Some(&series), &listed_folders::folder_of_run(state, run)).await
+                };
+                series::work_through(kit, state, &series, work_for_run).await
+            }
+        }
+    }
+
+    /// Works for every study that the hospital has approved or will approve. It returns only if the site is shut out.
+    pub async fn serve_all(&self) -> Result<()> {
+        all::serve(self.0.clone()).await
+    }
+}
