@@ -231,3 +231,19 @@ def test_a_version_that_has_anothers_values_must_be_named(scripted):
     )
     finish(scripted, "that")
     assert own(scripted, 0, "that") == 1
+
+
+def test_a_site_that_lacks_the_best_versions_tensors_does_not_score_it_with_older_ones(scripted):
+    scripted.open(f"""
+        {SMALL_STEPS}
+        new["own"] += 1
+        task.evaluate(np.arange(100) % 2, np.full(100, 0.5), loss=1.0 + abs(task.version - 2))
+    """)
+    scripted.play(4, FIRST, local=["own"], best={"metric": "loss"})
+    assert scripted.status()["best"]["version"] == 2
+    scripted.end("s0")
+    (scripted.folder / "s0.state/local-2.safetensors").unlink()
+    scripted.start_agents("s0")
+    scripted.advance(1)
+    assert "cannot vote, because it lacks its local tensors of version 2" in scripted.log("s0")
+    assert own(scripted, 2) == 2 and own(scripted, 4) == 4

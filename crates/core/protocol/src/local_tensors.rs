@@ -32,6 +32,8 @@ pub struct KeptVersions {
     /// The last version that counted the site, among those that the round's model was trained from. The site stored local
     /// tensors for it, so one that has only older ones has lost them.
     pub last_counted: Option<StudyVersion>,
+    /// The same for the best version, which the site may have to score for its vote.
+    pub last_counted_for_best: Option<StudyVersion>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -53,7 +53,10 @@ const HARMLESS: &[&str] = &[
     ".kept_versions.in_backups[]",
     ".kept_versions.only",
     ".kept_versions.only[]",
-    // This can only make the agent withdraw.
+    // This can only make the agent withdraw, or abstain from its vote.
+    ".kept_versions.last_counted_for_best",
+    ".kept_versions.last_counted_for_best.study",
+    ".kept_versions.last_counted_for_best.version",
     ".kept_versions.last_counted",
     ".kept_versions.last_counted.study",
     ".kept_versions.last_counted.version",

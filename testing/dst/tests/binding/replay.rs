@@ -115,6 +115,7 @@ impl Recording {
                 only: Some(vec![1, 2]),
                 in_backups: vec![0],
                 best: Some(1),
+                last_counted_for_best: last_counted.clone(),
                 last_counted,
             });
             let bytes = vec![1, 2].into();

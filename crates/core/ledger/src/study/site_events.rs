@@ -55,16 +55,15 @@ impl Study {
         let (in_backups, kept): (Vec<_>, Vec<_>) = numbers
             .filter(|&it| self.versions.can_come_back(it))
             .partition(|&it| self.versions.is_deleted(it));
+        let best = self.choice.rival(&self.versions).map(|best| best.version);
+        let last_counted =
+            |version| self.local_tensors.last_counted(site, self.name(), &self.versions, version);
         KeptVersions {
             only: (kept.len() < self.versions.len()).then_some(kept),
             in_backups,
-            best: self.choice.rival(&self.versions).map(|best| best.version),
-            last_counted: self.local_tensors.last_counted(
-                site,
-                self.name(),
-                &self.versions,
-                self.newest().number,
-            ),
+            best,
+            last_counted: last_counted(self.newest().number),
+            last_counted_for_best: best.and_then(last_counted),
         }
     }
 

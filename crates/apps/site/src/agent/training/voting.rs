@@ -13,9 +13,10 @@ use wardround_client::failover::{Link, Nodes};
 use wardround_identity::Digest;
 use wardround_model::{Ballot, Evaluation, OwnFigure};
 use wardround_protocol::{Invitation, KeptVersions, Version};
-use wardround_trainer::Trainer;
+use wardround_trainer::{Trainer, Turn};
 
 use super::download::{Fetched, Progress};
+use super::local::Purpose;
 use super::{Training, local};
 use crate::agent::stopped::Stopped;
 use crate::machine::{Misbehaviour, TrainJob};
@@ -38,29 +39,34 @@ const SHARE_OF_TIME_BOX: f64 = 0.25;
 
 impl<T: Trainer> Training<T> {
     /// Has the trainer score the best version, if this site votes and lacks its figure. If that fails, the site abstains for
-    /// as long as that version is the best, and still trains.
+    /// as long as that version is the best, and still trains. The trainer's turn is returned, so that it lasts for that too.
     pub(super) async fn score_the_best(
         &mut self,
         nodes: &Nodes<impl Link>,
         job: &TrainJob,
-    ) -> Result<(), Stopped> {
-        let Some(scoring) = job.scoring_the_best() else { return Ok(()) };
+        kept: &KeptVersions,
+    ) -> Result<Option<Turn>, Stopped> {
+        let Some(scoring) = job.scoring_the_best().filter(|it| self.own_figures.lacks(it.invitation()))
+        else {
+            return Ok(None);
+        };
         let invitation = scoring.invitation().clone();
-        if self.own_figures.lacks(&invitation) {
-            let (round, best) = (invitation.round, invitation.base.number);
-            info!(round, best, "scoring the best version, to compare the newest with it");
-            let evaluation = self.evaluate(nodes, scoring).await?;
-            let evaluation =
-                evaluation.inspect_err(|why| warn!(round, best, "the site cannot vote, because {why}"));
-            self.own_figures.note(&invitation, evaluation.ok().flatten().as_ref());
-        }
-        Ok(())
+        let (round, best) = (invitation.round, invitation.base.number);
+        info!(round, best, "scoring the best version, to compare the newest with it");
+        let turn = self.trainer.take_turn().await;
+        let evaluation =
+            self.evaluate(nodes, scoring, Purpose::Vote(kept.last_counted_for_best.clone())).await?;
+        let evaluation =
+            evaluation.inspect_err(|why| warn!(round, best, "the site cannot vote, because {why}"));
+        self.own_figures.note(&invitation, evaluation.ok().flatten().as_ref());
+        Ok(Some(turn))
     }
 
     async fn evaluate(
         &mut self,
         nodes: &Nodes<impl Link>,
         job: TrainJob,
+        purpose: Purpose,
     ) -> Result<Result<Option<Evaluation>, Box<dyn Error + Send + Sync>>, Stopped> {
         let Invitation { charter, base, expected_training_ms, .. } = job.invitation().clone();
         let (charter, progress) = (charter.body, Progress::default());
@@ -76,7 +82,7 @@ impl<T: Trainer> Training<T> {
                 return Err(Misbehaviour::WrongFixedPart.into());
             }
             let whole = model?;
-            let start = self.find_local_tensors(&whole, job.invitation(), KeptVersions::default()).await?;
+            let start = self.find_local_tensors(&whole, job.invitation(), purpose).await?;
             let task = job.into_task(whole, Some(time))?;
             Ok(local::train(&mut self.trainer, task, start, &charter).await?.evaluation)
         };

@@ -14,7 +14,7 @@ use wardround_net::blocking;
 use wardround_protocol::Charter;
 use wardround_trainer::{Failure, Task, Trained, Trainer};
 
-pub use self::start::{EarlierFolders, Lacking, Start};
+pub use self::start::{EarlierFolders, Lacking, Purpose, Start};
 
 /// Has the trainer train with this site's local tensors, stores their new values, and returns the update without them.
 pub async fn train(

@@ -26,6 +26,13 @@ pub struct Start {
     pub(super) store: Option<Store>,
 }
 
+/// What the task is for.
+pub enum Purpose {
+    Round(KeptVersions),
+    /// It scores the best version for the site's vote, and this is the last version before that one to count the site.
+    Vote(Option<StudyVersion>),
+}
+
 /// The place for the local tensors that a task trains.
 pub(super) struct Store {
     files: Files,
@@ -49,6 +56,8 @@ pub enum Lacking {
         wanted.study, folder.display()
     )]
     NeverTrained { wanted: StudyVersion, folder: PathBuf },
+    #[error("it lacks its local tensors of version {} of {}", .0.version, .0.study)]
+    ForVote(StudyVersion),
     #[error("this site's local tensors cannot be read or stored: {0}")]
     Disk(#[from] io::Error),
 }
@@ -69,7 +78,7 @@ impl Start {
     pub fn find(
         whole: Base,
         invitation: &Invitation,
-        kept: KeptVersions,
+        purpose: Purpose,
         disk: &Disk,
         earlier_folders: &EarlierFolders,
     ) -> Result<Self, Lacking> {
@@ -81,7 +90,15 @@ impl Start {
         }
         let files = Files::new(disk.clone(), invitation.returns.clone());
         let found = newest(&files, invitation, earlier_folders)?;
-        check(found.as_ref(), invitation, kept.last_counted.as_ref(), disk)?;
+        let kept = match purpose {
+            Purpose::Round(kept) => {
+                check(found.as_ref(), invitation, kept.last_counted.as_ref(), disk).map(|()| kept)?
+            }
+            Purpose::Vote(Some(lost)) if !is_recent(found.as_ref(), invitation, &lost) => {
+                return Err(Lacking::ForVote(lost));
+            }
+            Purpose::Vote(_) => KeptVersions::default(),
+        };
         let load = |model: &Base| only_local(model).load().map_err(io::Error::other);
         let whole = match found {
             None => whole,
@@ -131,6 +148,13 @@ fn newest(
     Ok(invitation.local_from.iter().enumerate().find_map(in_study))
 }
 
+/// Whether the site has `found` tensors that are no older than those of the version that `counted` it.
+fn is_recent(found: Option<&Found>, invitation: &Invitation, counted: &StudyVersion) -> bool {
+    let origin = invitation.local_from.iter().position(|origin| origin.study == counted.study);
+    let depth = origin.map_or(0, |index| index + 1);
+    found.is_some_and(|it| it.depth < depth || it.depth == depth && it.number >= counted.version)
+}
+
 /// Fails if the site should have newer tensors than it has `found`, unless the hospital has given those up.
 fn check(
     found: Option<&Found>,
@@ -141,11 +165,8 @@ fn check(
     let (folder, charter) = (disk.path().to_owned(), &invitation.charter.body);
     let missing = match (last_counted, invitation.local_from.first()) {
         (Some(lost), _) => {
-            let origin = invitation.local_from.iter().position(|origin| origin.study == lost.study);
-            let depth = origin.map_or(0, |index| index + 1);
-            let is_recent = |it: &Found| it.depth < depth || it.depth == depth && it.number >= lost.version;
-            let place = folder.join(file_name(if depth == 0 { lost.version } else { 0 }));
-            (!found.is_some_and(is_recent))
+            let place = folder.join(file_name(if lost.study == charter.name { lost.version } else { 0 }));
+            (!is_recent(found, invitation, lost))
                 .then(|| (lost.clone(), Lacking::Lost { lost: lost.clone(), place, folder }))
         }
         (None, Some(origin)) if found.is_none() && !charter.trains() => {
