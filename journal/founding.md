@@ -13,7 +13,7 @@
 
 **The order** goes to any running replica, which keeps it in memory and tells the others. Nothing that can be copied or put back holds it. `accept-loss` in every folder counts as an order too, since the runbook has always started from nothing that way. The rule that all-read-only kits need `accept-loss` is gone.
 
-**The ticket.** Only the root knows that an alliance is new. `alliance create` writes one ticket, and `alliance issue operator` moves it into the first operator's kit. That kit's commands give the order when no cluster answers, and destroy the ticket when one does. A root of an earlier release has none, so an existing alliance never gets one. A read-only kit's ticket does not count, and `cluster backup` never uses one, since a service is nobody's act.
+**The ticket.** Only the root knows that an alliance is new. `alliance create` writes one ticket, and `alliance issue operator` moves it into the first operator's kit. That kit's commands give the order when no cluster answers, and destroy the ticket when one does. A root of an earlier release has none, so an existing alliance never gets one. A read-only kit's ticket does not count, and `cluster backup --follow` waits for a cluster without it, since a service is nobody's act.
 
 **What is left.** A second cluster can still be founded unasked if, within 30 days of `alliance create`, every volume is missing, every node's kit is fresh or read-only, and somebody uses a copy of the first operator's kit from before its first command. The lapse exists to bound that.
 

@@ -129,3 +129,15 @@ def test_a_version_that_hangs_keeps_no_later_one_out_of_the_folder(mishaps):
     follow(mishaps)
     wait_for(lambda: models(mishaps) >= set(later), "the later versions")
     assert mishaps.status()["backup"]["taken_at"] is None
+
+
+def test_it_founds_no_cluster_even_with_the_first_operators_kit(mishaps):
+    mishaps.start_nodes()
+    for node in NODES:
+        wait_for(lambda it=node: "only an operator founds" in mishaps.log(f"node-{it}"), "the node to wait")
+    follow(mishaps)
+    wait_for(lambda: "waits for the cluster" in mishaps.log("backup"), "its first look")
+    time.sleep(2)
+    assert [mark.name for mark in mishaps.folder.glob("data-*/cluster-*")] == ["cluster-undecided"] * 3
+    mishaps.operate("cluster wait")
+    wait_until_current(mishaps)

@@ -32,6 +32,8 @@ PLAYED_ELSEWHERE = {
     "A node cannot mend its audit log": "test_lost_newest_version.py",
     "Take a model from a lone survivor": "test_cut_off_node.py",
     "A forced start gave entries up": "test_unmounted_volumes.py",
+    "Every data folder is empty": "test_unmounted_volumes.py",
+    "KeepRuleSuspended": "test_backups.py",
 }
 # These take a site that cheats. The episode `reinstating` in `bench/promises` follows the second.
 NOT_PLAYED = {"VersionSpoiled", "SitesShutOut"}

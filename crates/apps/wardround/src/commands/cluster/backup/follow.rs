@@ -15,7 +15,6 @@ use wardround_program::output::Output;
 use wardround_protocol::{BackupStatus, Refusal};
 
 use super::folder::{Folder, OtherHistory};
-use super::holds::client;
 use super::run::Backer;
 use crate::session::Session;
 
@@ -100,9 +99,15 @@ impl Watcher<'_> {
         let mut was_away = false;
         loop {
             // A new client has forgotten the versions that it has seen, so that it does not wait for ever after a restore.
+            // It has no founding ticket, since a service is nobody's act.
             let client = match self.client.take() {
                 Some(client) => client,
-                None => client(self.session)?.having_seen([].into()).with_timeout(Duration::ZERO),
+                None => self
+                    .session
+                    .client()?
+                    .with_ticket(None)
+                    .having_seen([].into())
+                    .with_timeout(Duration::ZERO),
             };
             let trouble = match client.status().await {
                 Ok(status) if status.in_touch => {

@@ -21,11 +21,6 @@ pub struct Holds {
     finish: RefCell<Option<Operation>>,
 }
 
-/// A backup is often a service and nobody's act, so its clients never found a cluster.
-pub fn client(session: &Session) -> Result<Client> {
-    Ok(session.client()?.with_ticket(None))
-}
-
 impl Holds {
     pub fn new_id(&self) -> u64 {
         *self.ids.borrow_mut().push_mut(rand::random())
@@ -59,7 +54,7 @@ impl Holds {
         if ids.is_empty() && finish.is_none() {
             return Ok(());
         }
-        let client = client(session)?.with_timeout(Duration::ZERO);
+        let client = session.client()?.with_timeout(Duration::ZERO);
         if let Some(finish) = finish {
             client.operate(&finish).await?;
             self.finish.take();

@@ -18,7 +18,7 @@ use wardround_program::output::progress;
 use wardround_protocol::Version;
 
 use super::folder::Folder;
-use super::holds::{Holds, client};
+use super::holds::Holds;
 use crate::commands::model::download_into;
 use crate::session::Session;
 
@@ -76,8 +76,8 @@ impl Copier<'_> {
             (progress(label.into(), Some(bytes)), RefCell::default(), Cell::new(0));
         for (study, versions) in versions.iter().filter(|(_, versions)| !versions.is_empty()) {
             // If the archive or the cluster is down, thousands of versions would each use up the timeout.
-            let patient = client(self.session)?.about(study);
-            let hasty = client(self.session)?.about(study).with_timeout(Duration::ZERO);
+            let patient = self.session.client()?.about(study);
+            let hasty = self.session.client()?.about(study).with_timeout(Duration::ZERO);
             let has_failed = Cell::new(false);
             let copy = async |version: Version| {
                 let is_hasty = has_failed.get();

@@ -19,7 +19,7 @@ use wardround_program::output::{Output, progress};
 use wardround_protocol::{AuditQuery, Version};
 
 use super::folder::{Draft, Folder};
-use super::holds::{Holds, client};
+use super::holds::Holds;
 use super::models::{Copier, SoundFiles};
 use crate::session::Session;
 
@@ -44,7 +44,7 @@ impl<'a> Backer<'a> {
 
     /// Returns the snapshot that the folder then has, if the folder lacks none of its files. Call [`Holds::report`] afterwards.
     pub async fn back_up(&self, output: Output) -> Result<Snapshot> {
-        let (client, folder) = (client(self.session)?, Folder::open(self.path)?);
+        let (client, folder) = (self.session.client()?, Folder::open(self.path)?);
         let (draft, lacking) = tokio::select! {
             fetched = self.fetch_all(&client, &folder) => fetched?,
             never = self.holds.prolong(&client) => match never {},
