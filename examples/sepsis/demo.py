@@ -56,7 +56,7 @@ def write_study(folder: Path, arguments: argparse.Namespace) -> Path:
     size = {
         "rounds": arguments.rounds,
         "invite": arguments.sites * 4 // 5,
-        "quorum": arguments.sites * 3 // 5,
+        "quorum": max(arguments.sites * 2 // 5, 3),
     }
     pace = {"expected_training_s": 60} if arguments.size == "20m" else {}
     return study.write(folder, study.DEFAULT | size | pace)

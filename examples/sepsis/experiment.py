@@ -63,6 +63,7 @@ def run_study(arguments: argparse.Namespace) -> tuple[list[Weights], list[list[i
     sites, rounds, folder = arguments.sites, arguments.rounds, arguments.out
     wardround.save_model(network.initial(arguments.size), folder / study.DEFAULT["model"])
     size = {"rounds": rounds, "invite": sites * 4 // 5, "quorum": sites * 3 // 5}
+    size |= study.WHOEVER_DELIVERS
     size["precision"] = arguments.precision
     # The replay cannot know how far a site got whose time ran out.
     size["expected_training_s"] = 60

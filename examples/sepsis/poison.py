@@ -88,6 +88,7 @@ def write_study(folder: Path, run: str, arguments: argparse.Namespace) -> Path:
     wardround.save_model(network.initial("small"), folder / study.DEFAULT["model"])
     sites = arguments.sites
     size = {"rounds": arguments.rounds, "invite": sites * 4 // 5, "quorum": sites * 3 // 5}
+    size |= study.WHOEVER_DELIVERS
     # Nobody's training is cut short, however busy the machine is.
     size["expected_training_s"] = 60
     chosen = {"clip_norm": arguments.clip_norm, "max_samples": arguments.max_samples}

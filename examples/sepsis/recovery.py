@@ -39,6 +39,7 @@ def main() -> None:
     folder.mkdir(parents=True)
     wardround.save_model(network.initial("small"), folder / study.DEFAULT["model"])
     size = {"rounds": arguments.rounds, "invite": sites * 4 // 5, "quorum": sites * 3 // 5}
+    size |= study.WHOEVER_DELIVERS
     terms = study.DEFAULT | study.PLAIN_MEAN | size | {"expected_training_s": 60}
     with Cluster(folder, study.write(folder, terms), sites) as cluster:
         checks = Recovery(cluster, arguments).play()

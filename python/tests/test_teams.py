@@ -104,3 +104,18 @@ def test_the_operator_forms_the_teams_and_the_status_says_who_has_none(scripted)
     assert "s3 50%, s4 33%, s5 17%" in scripted.attempt("status --kit operator").stdout
     assert scripted.run("status --kit s4")["teams"] == TEAMS[1:2]
     assert "No team yet: s6" in scripted.attempt("status --kit s6").stdout
+
+
+def test_signing_and_approving_say_what_teams_cost_and_what_teams_of_one_give_away(alliance):
+    sign = "study sign study.toml --root root --out charter.json"
+    alliance.admit("a")
+    alliance.write_study(invite=6, quorum=3, teams=True)
+    signed = alliance.attempt(f"{sign} --samples 10,600,20,300,70,100", check=True).stdout
+    assert "hospital-2 60%, hospital-4 30%, hospital-6 10%" in signed
+    assert "7% of the rounds lack their quorum" in signed
+    assert "counted in fixed teams" in alliance.attempt("approve charter.json --show --kit a").stdout
+    alliance.write_study(invite=6, quorum=3, teams=False)
+    alliance.run(sign)
+    assert (
+        "get that hospital's exact update" in alliance.attempt("approve charter.json --show --kit a").stdout
+    )

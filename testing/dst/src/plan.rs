@@ -214,6 +214,12 @@ impl Plan {
         self.has_steps_of_zeros && StdRng::seed_from_u64(self.seed << 8 ^ version).random_ratio(1, 3)
     }
 
+    /// Whether this site's trainer alone does not move the version with this number, while the storm lasts.
+    pub(crate) fn is_idle_at(&self, site: usize, version: u64) -> bool {
+        self.has_idle_sites
+            && StdRng::seed_from_u64(self.seed << 16 ^ version << 8 ^ site as u64).random_ratio(1, 6)
+    }
+
     /// Whether this seed's study has named sums.
     pub fn has_sums(seed: u64) -> bool {
         seed >= 1_000 && seed % 13 == 2

@@ -34,6 +34,22 @@ fn load(text: &str, weight: f32) -> (tempfile::TempDir, Result<StudyFile, StudyF
 }
 
 #[test]
+fn a_large_study_is_not_signed_with_a_quorum_that_its_teams_would_mostly_miss() {
+    let sign = |invite, quorum, more: &str| {
+        let sizes = format!("invite = {invite}\nquorum = {quorum}\n{more}\n");
+        let others =
+            SMALLEST.lines().filter(|line| !line.starts_with("invite") && !line.starts_with("quorum"));
+        let text = sizes + &Vec::from_iter(others).join("\n");
+        define(&text, 0.0).map(drop).map_err(|error| error.to_string())
+    };
+    assert!(sign(300, 240, "").unwrap_err().contains("Set quorum = 195 or less"));
+    for (invite, quorum) in [(300, 195), (300, 200), (300, 300), (30, 29)] {
+        assert_eq!(sign(invite, quorum, ""), Ok(()));
+    }
+    assert_eq!(sign(300, 240, "accepted_risks = ['changing_sites']"), Ok(()));
+}
+
+#[test]
 fn the_smallest_study_gets_its_defaults() {
     let Definition { charter, settings, .. } = define(SMALLEST, 0.0).unwrap();
     assert_eq!((charter.least_quorum, charter.colluders, settings.expected_training_ms), (8, 1, 600_000));

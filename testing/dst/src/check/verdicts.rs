@@ -15,6 +15,7 @@ use crate::history::{Answer, Answered, Probe, Subject};
 /// What the audit log says of uploads. Each number is the line from which a fact holds.
 #[derive(Default)]
 struct Facts<'a> {
+    teams: Vec<&'a wardround_disclosure::Team>,
     revoked: BTreeMap<&'a Name, u64>,
     convicted: BTreeMap<&'a Name, u64>,
     rounds: BTreeMap<u64, RoundFacts<'a>>,
@@ -68,6 +69,7 @@ impl<'a> Facts<'a> {
             match &line.event {
                 Event::Alliance(AllianceEvent::Revoked { site, .. }) => _ = facts.revoked.insert(site, seq),
                 Event::Convicted { site, .. } => _ = facts.convicted.entry(site).or_insert(seq),
+                Event::TeamsFormed { teams, .. } => facts.teams.extend(teams),
                 Event::Invited { round, sites, .. } => facts.round(*round).invited = (seq, sites),
                 Event::CohortFormed { round, context, .. } => {
                     facts.round(*round).context = Some((seq, *context))
@@ -105,13 +107,16 @@ impl<'a> Facts<'a> {
         ];
         if let Some(round) = has_begun(number) {
             let true_context = round.context.filter(|&(seq, _)| seq < lines).map(|(_, digest)| digest);
+            let mut mates =
+                self.teams.iter().filter(|team| team.0.contains_key(site)).flat_map(|it| it.0.keys());
+            let has_lost_a_mate = mates.any(|mate| mate != site && holds(round.withdrawn.get(mate)));
             reasons.extend([
                 (Refusal::NotInvited, !round.invited.1.contains(site)),
                 (Refusal::Late, holds(round.over.as_ref())),
                 (Refusal::NotInCohort, context.is_some() && true_context.is_none()),
                 (Refusal::WrongContext, context.zip(true_context).is_some_and(|(named, it)| named != it)),
                 (Refusal::Withdrawn, context.is_some() && holds(round.withdrawn.get(site))),
-                (Refusal::LeftOut, context.is_some() && holds(round.left_out.get(site))),
+                (Refusal::LeftOut, context.is_some() && (holds(round.left_out.get(site)) || has_lost_a_mate)),
             ]);
         }
         reasons.into_iter().filter_map(|(reason, holds)| holds.then_some(reason)).collect()

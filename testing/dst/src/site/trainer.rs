@@ -41,7 +41,7 @@ impl Trainer for RandomTrainer {
             let parameters = 0..task.model.layout().parameters();
             let mut update: Vec<_> = parameters.map(|_| env.rng.random_range(-size..size)).collect();
             if env.plan.stands_still_at(task.version)
-                || env.plan.has_idle_sites && env.is_stormy() && env.chance(0.1)
+                || env.is_stormy() && env.plan.is_idle_at(self.site, task.version)
             {
                 update.fill(0.0);
             }

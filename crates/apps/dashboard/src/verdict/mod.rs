@@ -96,6 +96,12 @@ impl Scene<'_> {
             None if status.paused => "Waiting for `wardround study resume`.".into(),
             None if status.room_wait.is_some() => "Waiting for room on the disks.".into(),
             None if status.weights_wait().is_some() => "Waiting for sites that balance the heaviest.".into(),
+            None if let Some(wait) = status.team_wait() => wait,
+            None if let Some(wait) =
+                status.site_wait.as_ref().filter(|_| status.sites_online >= status.quorum) =>
+            {
+                format!("Waiting for {}, since teams are counted whole.", wait.whom())
+            }
             None => match status.quorum.saturating_sub(status.sites_online) {
                 0 => "The next round is about to begin.".into(),
                 short => {

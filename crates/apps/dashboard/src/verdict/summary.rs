@@ -26,6 +26,7 @@ impl Summary {
             Status { retry_blocked: true, .. } => (Level::Critical, "retry blocked"),
             _ if status.room_wait.is_some() => (Level::Critical, "disks nearly full"),
             _ if status.weights_wait().is_some() => (Level::Critical, "unequal weights"),
+            _ if status.team_wait().is_some() => (Level::Critical, "waits for its teams"),
             _ if status.sites_online < status.quorum => (Level::Critical, "too few sites"),
             _ if keeps_aborting => (Level::Warning, "rounds abort"),
             _ => (Level::Healthy, "running"),

@@ -1,7 +1,7 @@
 //! What teams protect and what they cost, where people choose them.
 
-use wardround_disclosure::{Form, Team, Teams};
-use wardround_protocol::Charter;
+use wardround_disclosure::{Form, Team, Teams, Turnout, USUAL_DROPOUT};
+use wardround_protocol::{Charter, Definition};
 
 /// The JSON has all teams.
 const MOST_TEAMS: usize = 6;
@@ -29,6 +29,45 @@ pub fn describe(charter: &Charter) -> String {
          - A team hides little of a hospital that has most of its weight or a much larger update. Nor does it hide a change \
          at one hospital while its mates stay the same."
     )
+}
+
+/// A section on the teams of a study that is being signed, and how often its rounds will lack their quorum. `samples` has
+/// a number for each hospital, or none.
+pub fn describe_price(definition: &Definition, samples: &[u64]) -> String {
+    let Definition { charter, settings, .. } = definition;
+    let Some(rule) = charter.team_rule() else { return String::new() };
+    let weigh = |(place, &samples)| {
+        (format!("hospital-{place}").parse().expect("that is a name"), charter.weight_of(samples))
+    };
+    let (lines, turnout) = match rule.first_teams(&(1..).zip(samples).map(weigh).collect(), samples.len()) {
+        Ok(teams) => (
+            [
+                vec!["By --samples, the teams and each hospital's share of its team are:".into()],
+                describe_shares(&teams),
+            ]
+            .concat(),
+            Turnout::of(teams.iter().map(Team::size), settings.invite as usize, USUAL_DROPOUT),
+        ),
+        Err(_) => (vec![describe_form(definition.form(), definition.sites())], definition.turnout()),
+    };
+
+    let chance = describe_chance(turnout.chance_below(settings.quorum as usize));
+    format!(
+        "\n\nWhat the teams cost\n- {}\n- With a quorum of {}, {chance}, and wait or are repeated.",
+        lines.join("\n    "),
+        settings.quorum
+    )
+}
+
+pub fn describe_form(form: Form, sites: usize) -> String {
+    match form {
+        Form::OneTeam => format!("{sites} hospitals are one team, so every round needs them all."),
+        Form::Threes => format!(
+            "{sites} hospitals of similar sizes are {} teams. One that drops out or is late takes its mates out too.",
+            form.sizes(sites).len()
+        ),
+        Form::TeamsOfOne => "Each hospital is counted by itself.".into(),
+    }
 }
 
 /// A line for each of the first teams, with each site's share of its team's weight.

@@ -44,6 +44,7 @@ impl Study {
                     TeamCause::Gone | TeamCause::Idle | TeamCause::Late | TeamCause::NeedsRevision => {
                         !can_go_on
                     }
+                    TeamCause::NoSamples => teams.is_empty() && declared.len() < quorum,
                     _ => false,
                 }
         };

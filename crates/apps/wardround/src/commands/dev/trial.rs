@@ -16,7 +16,8 @@ use wardround_identity::Name;
 use wardround_model::Base;
 use wardround_program::output::Output;
 use wardround_protocol::{
-    AbortReason, AuditQuery, Coverage, Event, NewStudy, Operation, Status, Steering, Timing,
+    AbortReason, AuditQuery, Coverage, Event, NewStudy, Operation, Status, Steering, TeamCause, TeamNote,
+    Timing,
 };
 
 use super::folder::{make_room_for_results, note_result};
@@ -276,7 +277,7 @@ impl Trial {
             }
             if last_printed.elapsed() > LONGEST_SILENCE {
                 let status = self.client.status().await?;
-                if let Some(wait) = status.weights_wait() {
+                if let Some(wait) = status.weights_wait().or_else(|| self.lasting_team_wait(&status)) {
                     bail!(
                         "{} cannot go on with the sites that run, and a real study would wait here. {wait}",
                         self.study
@@ -362,6 +363,19 @@ impl Trial {
             self.advice()
         );
         Ok(())
+    }
+
+    /// Why the teams cannot make a quorum, if no site that still runs could end that.
+    fn lasting_team_wait(&self, status: &Status) -> Option<String> {
+        let teams = status.team_status.as_ref()?;
+        let has_lost_a_site = self.ready.len() < self.sites.numbers.len();
+        let is_lasting = |note: &&TeamNote| match note.cause {
+            TeamCause::Offline => has_lost_a_site && status.site_wait.is_some(),
+            TeamCause::AwaitedForSums => has_lost_a_site,
+            TeamCause::Awaited | TeamCause::Idle => false,
+            _ => note.holds_study,
+        };
+        Some(format!("{} {}", teams.notes.iter().find(is_lasting)?, self.advice()))
     }
 
     /// With noise, a trainer that fails aborts no round. This gives up once so many versions have had nothing else.

@@ -7,6 +7,7 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use serde::Serialize;
+use wardround_disclosure::{Form, Turnout};
 use wardround_ledger::{AtWork, ClosingRule, Tally};
 
 use wardround_protocol::{Work, wanted_holders};
@@ -34,6 +35,9 @@ pub struct Forecast {
     pub neighbours: u32,
     pub holders: u32,
     pub threshold: u32,
+    /// How many a round invites, unless they are teams of one.
+    pub teams: Option<usize>,
+    pub missed_quorum_chance: f64,
     /// Means over the rounds that save.
     pub counted: f64,
     pub round_s: f64,
@@ -57,6 +61,7 @@ pub struct Forecast {
 struct Model<'a> {
     args: &'a Args,
     ring: Ring,
+    team_sizes: Vec<usize>,
     holders: u32,
     threshold: u32,
     up_bytes: f64,
@@ -83,6 +88,13 @@ impl Forecast {
             neighbours: model.ring.degree(),
             holders: model.holders,
             threshold: model.threshold,
+            teams: (args.form() != Form::TeamsOfOne).then_some(model.team_sizes.len()),
+            missed_quorum_chance: Turnout::of(
+                model.team_sizes.iter().copied(),
+                args.invite as usize,
+                args.dropouts,
+            )
+            .chance_below(args.quorum as usize),
             counted,
             round_s,
             records_counted: mean(|round| round.records_counted),
@@ -112,6 +124,7 @@ impl<'a> Model<'a> {
         Self {
             args,
             ring,
+            team_sizes: args.form().sizes(args.invite as usize),
             holders,
             threshold: threshold(holders, colluders),
             up_bytes: sizes.upload,
@@ -131,17 +144,42 @@ impl<'a> Model<'a> {
             return None;
         }
         let (sites, rule) = Site::draw_all(self.args, &live, (self.down_bytes, self.up_bytes), rng);
-        let (counted, closed_s) = Self::close(&rule, &sites, self.fewest_to_seal(&sites)?);
         let sum = |sites: &[Site], figure: &dyn Fn(&Site) -> f64| sites.iter().map(figure).sum::<f64>();
         let records = |site: &Site| f64::from(site.records);
+        let (all_records, possible) =
+            (sum(&sites, &records), sum(&sites, &|it| it.whole_training_s.min(training_s)));
+        let sites = self.in_whole_teams(sites, rng);
+        let (counted, closed_s) = Self::close(&rule, &sites, self.fewest_to_seal(&sites)?);
         let kept = sum(&sites[..counted], &|site| site.training_s.min(training_s));
-        let possible = sum(&sites, &|site| site.whole_training_s.min(training_s));
         Some(Saved {
             counted,
             seconds: closed_s + self.finishing_s(counted),
-            records_counted: sum(&sites[..counted], &records) / sum(&sites, &records),
+            records_counted: sum(&sites[..counted], &records) / all_records,
             training_kept: if possible > 0.0 { kept / possible } else { 1.0 },
         })
+    }
+
+    /// The sites whose mates are all there, each as late as the slowest of its team, in order of arrival.
+    fn in_whole_teams(&self, mut sites: Vec<Site>, rng: &mut StdRng) -> Vec<Site> {
+        if self.args.form() == Form::TeamsOfOne {
+            return sites;
+        }
+        // Teams are cut in order of weight, and a dropout may have any place in that order.
+        let mut is_there = Vec::from_iter((0..self.args.invite as usize).map(|place| place < sites.len()));
+        is_there.shuffle(rng);
+        sites.sort_by_key(|site| site.records);
+        let (mut sites, mut is_there, mut whole) = (sites.into_iter(), is_there.into_iter(), Vec::new());
+        for &size in &self.team_sizes {
+            let team =
+                Vec::from_iter(sites.by_ref().take(is_there.by_ref().take(size).filter(|&it| it).count()));
+            let latest = |time: fn(&Site) -> f64| team.iter().map(time).fold(0.0, f64::max);
+            let (trained_s, arrives_s) = (latest(|site| site.trained_s), latest(|site| site.arrives_s));
+            if team.len() == size {
+                whole.extend(team.into_iter().map(|site| Site { trained_s, arrives_s, ..site }));
+            }
+        }
+        whole.sort_by(|a, b| a.arrives_s.total_cmp(&b.arrives_s));
+        whole
     }
 
     /// How many of the first arrivals make a quorum that meets the window rule.
@@ -204,6 +242,10 @@ mod tests {
     use super::*;
 
     fn forecast(flags: &str) -> Forecast {
+        in_teams(&format!("--changing-sites {flags}"))
+    }
+
+    fn in_teams(flags: &str) -> Forecast {
         let command = Args::augment_args(clap::Command::new("plan").no_binary_name(true));
         let args = Args::from_arg_matches(&command.get_matches_from(flags.split_whitespace())).unwrap();
         Forecast::of(&args, &Sizes::of(&args).unwrap())
@@ -247,6 +289,19 @@ mod tests {
         let (waits, closes) = (forecast(few), forecast(&format!("{few} --inclusion 0")));
         assert!(waits.records_counted > 0.9 && closes.records_counted < 0.5 && closes.counted == 12.0);
         assert!(waits.round_s > closes.round_s && waits.training_kept > closes.training_kept);
+    }
+
+    /// A team of three is whole with a chance of 0.729, and is as slow as the slowest of three.
+    #[test]
+    fn teams_leave_a_fifth_of_the_updates_out_and_need_the_time_box() {
+        let boxed = in_teams("--quorum 180 --time-boxed");
+        assert!((215.0..222.0).contains(&boxed.counted) && boxed.round_s < 700.0, "{}", boxed.counted);
+        assert!(in_teams("--quorum 180").round_s > 2.0 * forecast("--quorum 180").round_s);
+        let five = in_teams("--invite 5 --quorum 3");
+        assert_eq!(
+            (five.teams, (100.0 * five.missed_quorum_chance).round(), five.counted),
+            (Some(1), 41.0, 5.0)
+        );
     }
 
     /// With a tenth dropping, fewer than 270 of 300 are left 45% of the time.

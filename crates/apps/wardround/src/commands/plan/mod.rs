@@ -10,6 +10,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
+use wardround_disclosure::{Form, Rule};
 use wardround_model::{DType, Layout, Optimizer, OptimizerSettings, Tensor};
 use wardround_plan::{ClipNorm, DEFAULT_PRECISION, PRECISIONS};
 use wardround_program::output::Output;
@@ -82,6 +83,9 @@ pub struct Args {
     /// The share of invited sites that vanish between dealing and uploading
     #[arg(long, default_value_t = 0.1)]
     dropouts: f64,
+    /// Count whoever delivers and not whole teams, as with accepted_risks = ["changing_sites"]
+    #[arg(long)]
+    changing_sites: bool,
     /// The coordinator's replicas. Aggregators take no uploads, so leave them out
     #[arg(long, default_value_t = 3)]
     nodes: u32,
@@ -128,8 +132,7 @@ pub fn run(args: &Args, output: Output) -> Result<()> {
         honest_sites: args.quorum - args.colluders(),
         max_samples: args.max_samples.unwrap_or(0),
     };
-    let sites = args.sites.unwrap_or(args.invite + args.invite / 3);
-    let noise = args.noise.plan(size, sites, (forecast.counted.round() as u32).max(args.quorum))?;
+    let noise = args.noise.plan(size, args.sites(), (forecast.counted.round() as u32).max(args.quorum))?;
     let plan = Plan { forecast, machines, heaviest, noise };
     output.print(&plan, describe(&plan))
 }
@@ -137,6 +140,17 @@ pub fn run(args: &Args, output: Output) -> Result<()> {
 impl Args {
     fn colluders(&self) -> u32 {
         self.colluders.unwrap_or(usual_colluders(self.invite, self.quorum))
+    }
+
+    fn sites(&self) -> u32 {
+        self.sites.unwrap_or(self.invite + self.invite / 3)
+    }
+
+    /// Without `--sites`, a study that needs all whom it invites, or invites at most five, is taken to have no others.
+    fn form(&self) -> Form {
+        let rule = Rule { least_quorum: self.quorum, ..Rule::default() };
+        let has_teams = !self.changing_sites && !self.noise.is_asked_for();
+        Form::of(has_teams.then_some(&rule), self.sites.unwrap_or(self.invite) as usize)
     }
 
     fn model_bytes(&self) -> u64 {
@@ -228,11 +242,23 @@ fn describe(Plan { forecast, machines, heaviest, noise }: &Plan) -> String {
         chance @ ..0.1 => format!("1 such round in {:.0}", 1.0 / chance),
         chance => format!("{:.0}% of such rounds", 100.0 * chance),
     };
+    let teams = match (forecast.teams, 100.0 * forecast.missed_quorum_chance) {
+        (None, percent) => {
+            format!("of one site each; the dropouts leave {percent:.1}% of rounds short of the quorum")
+        }
+        (Some(1), percent) => {
+            format!("one, of all sites; {percent:.1}% of rounds wait for a dropout or are repeated")
+        }
+        (Some(teams), percent) => format!(
+            "{teams} in a round, each counted whole; the dropouts leave {percent:.1}% of rounds short of the quorum"
+        ),
+    };
     let share =
         heaviest.as_ref().map_or("unknown; give --max-samples".into(), HeaviestSite::describe_with_cap);
     format!(
         "privacy      holds against the coordinator and any {colluders} site(s)\n\
          one site     {share}\n\
+         teams        {teams}\n\
          masks        {neighbours} neighbours for each site\n\
          shares       {holders} holders, of which {threshold} must answer\n\
          a round      {round_s:.1} s, with {counted:.0} sites counted\n\

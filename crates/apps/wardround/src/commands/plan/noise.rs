@@ -53,6 +53,10 @@ struct Figures {
 const USUAL_PATIENTS: u32 = 1000;
 
 impl NoiseArgs {
+    pub fn is_asked_for(&self) -> bool {
+        self.epsilon.is_some()
+    }
+
     /// `size` is the study's but for its versions, with 0 for an unknown cap. `counted` sites are in a usual round.
     pub fn plan(&self, size: StudySize, sites: u32, counted: u32) -> Result<NoisePlan> {
         let max_samples = if size.max_samples == 0 { USUAL_PATIENTS } else { size.max_samples };

@@ -12,7 +12,7 @@ use wardround_protocol::{Charter, Definition, Restoration, RestoreWaiver};
 
 use super::series::Run;
 use crate::plain_words::weight_cap::TypicalSite;
-use crate::plain_words::{self, privacy};
+use crate::plain_words::{self, privacy, teams};
 
 #[derive(clap::Args)]
 pub struct RestoreArgs {
@@ -63,7 +63,7 @@ pub fn charter(
     output: Output,
 ) -> Result<()> {
     let (root, definition) = (Root::load(root)?, crate::study_file::load(study)?.define(Time::now())?);
-    let cap = describe_cap_for(&definition, samples)?;
+    let cap = describe_cap_for(&definition, samples)? + &teams::describe_price(&definition, samples);
     let charter = root.sign(definition.charter);
     keep_earlier_charter(out, &charter.body)?;
     files::write_json(out, &charter)?;
