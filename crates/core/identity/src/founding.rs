@@ -24,7 +24,7 @@ pub struct FoundingTicket {
 impl FoundingTicket {
     /// For the folder of a root that was made just now.
     pub fn create_in(dir: &Path, now: Time) -> Result<(), KitError> {
-        Self { dir: dir.into(), not_after: now + LIFETIME }.write()
+        write(Folder::at(dir).kept_by_the_writer(), now + LIFETIME)
     }
 
     /// The ticket in this folder, unless it has lapsed. One that could not be destroyed does not count either.
@@ -37,7 +37,7 @@ impl FoundingTicket {
     /// A crash between the two steps leaves no ticket, and never two.
     pub fn move_to(self, kit: &Path) -> Result<(), KitError> {
         self.destroy()?;
-        Self { dir: kit.into(), ..self }.write()
+        write(Folder::at(kit), self.not_after)
     }
 
     pub fn destroy(&self) -> Result<(), KitError> {
@@ -45,10 +45,10 @@ impl FoundingTicket {
         // Another command may have used the same kit meanwhile.
         folder.remove(FILE).or_else(|error| if folder.has(FILE) { Err(error) } else { Ok(()) })
     }
+}
 
-    fn write(&self) -> Result<(), KitError> {
-        Folder::at(&self.dir).write(FILE, &format!("{}\n", self.not_after.0))
-    }
+fn write(folder: Folder, not_after: Time) -> Result<(), KitError> {
+    folder.write(FILE, &format!("{}\n", not_after.0))
 }
 
 #[cfg(test)]
