@@ -304,20 +304,26 @@ paths:
           content: {application/octet-stream: {}}
         "403": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Unavailable"}
-  /v1/exposed:
+  /v1/charters:
     get:
-      summary: The sites that a waiver would have to name, if the study went back to a version
-      tags: [operate]
-      x-roles: [operator]
-      parameters:
-        - {name: study, in: query, description: "Needed while several of the caller's studies are unfinished.", schema: {$ref: "#/components/schemas/Name"}, example: sepsis}
-        - {name: number, in: query, schema: {$ref: "#/components/schemas/Count"}, example: 1}
+      summary: The charters and revisions of each study that the caller belongs to, or that a proposed revision adds it to
+      tags: [read]
+      x-roles: [operator, auditor, reader, site]
       responses:
         "200":
-          description: The list is empty unless a site of that version's step has left.
-          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Name"}}}}
+          description: One entry for each study.
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  type: object
+                  properties:
+                    history: {description: "The first charter, and each revision that has taken effect.", type: array, items: {type: object}}
+                    proposed: {type: [object, "null"]}
+                    mark: {type: object}
+                    finished: {type: boolean}
         "403": {$ref: "#/components/responses/Refused"}
-        "422": {$ref: "#/components/responses/Rejected"}
         "503": {$ref: "#/components/responses/Unavailable"}
   /v1/origin:
     get:
@@ -876,9 +882,18 @@ components:
                 sites: {type: array, items: {$ref: "#/components/schemas/Name"}}
                 waits: {type: boolean}
             - {type: "null"}
-        weight_cap:
-          description: Set if the study has lowered the charter's cap on weights.
-          $ref: "#/components/schemas/MaybeCount"
+        revision:
+          description: How far the latest revision has got. Only operators and auditors are told other sites than themselves.
+          oneOf:
+            - type: object
+              properties:
+                number: {$ref: "#/components/schemas/Count"}
+                digest: {type: string}
+                in_force: {type: boolean}
+                awaited: {type: array, items: {$ref: "#/components/schemas/Name"}}
+                awaited_sites: {$ref: "#/components/schemas/Count"}
+                obstacle: {type: [string, "null"]}
+            - {type: "null"}
         stretch:
           description: The study's time, without pauses, over the training of each version's slowest counted site. It is null until sites have reported any training.
           oneOf: [{type: number}, {type: "null"}]
@@ -935,19 +950,12 @@ components:
                 nodes: {type: array, items: {$ref: "#/components/schemas/Count"}}
             - {type: "null"}
         cap_wait:
-          description: Set if the online sites' weights call for a lower cap, which the study may not take. Only operators and auditors are told the sites and the needed cap.
+          description: Set if the online sites' weights are lopsided. Only operators and auditors are told the site, and the highest max_samples that would do.
           oneOf:
             - type: object
               properties:
                 heaviest: {oneOf: [{$ref: "#/components/schemas/Name"}, {type: "null"}]}
                 needed_cap: {$ref: "#/components/schemas/MaybeCount"}
-                obstacle:
-                  type: object
-                  properties:
-                    kind: {enum: [unsigned, below_least, sum_opened]}
-                    least_weight_cap: {type: integer}
-                    version: {type: integer}
-                    sites: {type: array, items: {$ref: "#/components/schemas/Name"}}
             - {type: "null"}
         metrics: {oneOf: [{$ref: "#/components/schemas/Metrics"}, {type: "null"}]}
         sites_enrolled: {$ref: "#/components/schemas/Count"}
@@ -1061,20 +1069,13 @@ components:
             - {type: object, properties: {fixed: {type: number}}}
             - {type: object, properties: {median: {type: object, properties: {floor: {type: number}, ceiling: {type: number}}}}}
     RetryWait:
-      description: Why the retry rule holds the study up. Only operators and auditors are told. The last six come only with `sites`.
+      description: Why the study waits for the root. Only operators and auditors are told.
       type: object
       properties:
-        for: {enum: [sites, waiver_after_backup, same_model]}
+        for: {enum: [waiver_after_backup, same_model, fixed_bound]}
         study: {$ref: "#/components/schemas/Name"}
         restored_at: {$ref: "#/components/schemas/Count"}
-        missing: {type: array, items: {$ref: "#/components/schemas/Name"}}
-        failing: {type: array, items: {$ref: "#/components/schemas/Name"}}
-        exposed: {description: The sites that a waiver must name, type: array, items: {$ref: "#/components/schemas/Name"}}
-        version: {$ref: "#/components/schemas/Count"}
-        repeats_a_saved_step: {type: boolean}
-        changed_terms:
-          description: What may make a site count otherwise than in an opened sum
-          enum: [weights, idle_sites, unrecorded, training, other_work, bound, null]
+        sites: {type: array, items: {$ref: "#/components/schemas/Name"}}
     Metrics:
       description: An evaluation pooled over three sites or more.
       type: object
@@ -1221,7 +1222,7 @@ components:
         withdrawn: {$ref: "#/components/schemas/Names"}
     Standing:
       description: Where a site stands in the study. `docs/scheduling.md` explains each word.
-      enum: [clear, benched_for_validation, benched_for_strikes, suspended, suspect, expired, convicted, revoked]
+      enum: [clear, benched_for_validation, benched_for_strikes, suspended, suspect, unapproved, expired, convicted, revoked]
     SiteStatus:
       type: object
       properties:

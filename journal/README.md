@@ -51,6 +51,8 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [A hospital controls and sees what leaves it](hospital-control.md)
 - [One gate for every sum that is opened](one-gate.md)
 - [Letting the cap on weights rise again](raising-the-cap.md)
+- [The gate is gone](removing-the-gate.md)
+- [Revisions in place of waivers and permits](revisions.md)
 
 ## The coordinator
 
@@ -593,6 +595,13 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 
 - [A hospital's idle agent could take another agent's run](bug-series-agents-swap-runs.md)
 - [A lost folder, or a later study, silently reset a site's local tensors](bug-local-tensors-start-afresh.md)
+- [While the cap on weights may not fall, an idle site can have every round aborted](bug-idle-site.md)
+- [Among more than twelve very unequal sites, the search can miss a safe retry](bug-retry-search-misses.md)
+- [A small study waits for the root where going on would expose a site](bug-retry-waits-for-root.md)
+- [The waiver that ends a wait for a missing site shows that site's update](bug-waiver-shows-update.md)
+- [After a forced start, sites that missed a lost sum with idle sites can join a second one](bug-unaware-sites-free-a-model.md)
+- [With a low quorum or very unequal weights, sites refuse the last version of a study that was stopped in mid-round](bug-stop-blocks-next-study.md)
+- [Some caps on weights never rise again](bug-cap-stays-low.md)
 - [Scores stood beside the wrong version, and two commands said what was untrue](bug-figures-beside-the-wrong-version.md)
 - [`report` raised a false alarm of tampering](bug-unsigned-log-looks-cut.md)
 - [A FLARE script's training loss counts as the model's loss until its first validation](bug-flare-loss-before-validation.md)
@@ -648,14 +657,12 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A site that is restored from a copy forgets what it has sent and spent](bug-restored-site-forgets.md)
 - [A site that is revoked after the opening is still counted](bug-revoked-after-the-opening.md)
 - [A site that was cut short, or had lost its local tensors, showed in a repeated step](bug-one-site-trains-otherwise.md)
-- [A small study waits for the root where going on would expose a site](bug-retry-waits-for-root.md)
 - [A spoiler can go unnamed, or return](bug-spoiler-unnamed.md)
 - [A study stalls on a needed site whose few values cannot be blurred](bug-few-values-stall.md)
 - [A sum that is only just balanced is still nearly its heaviest site's update](bug-heavy-site-shows.md)
 - [A version can be the update of one site whose step dwarfs all the others](bug-large-update-shows.md)
 - [A withdrawal can tell a lying coordinator whether a patient is at a named site](bug-telling-withdrawal.md)
 - [After `--trust-disk`, a silent replica that comes back can vouch for an old disk](bug-forced-start-leaves-a-proof.md)
-- [Among more than twelve very unequal sites, the search can miss a safe retry](bug-retry-search-misses.md)
 - [An agent that stops for lack of time shows a bound on its number of patients](bug-refusal-shows-patient-count.md)
 - [An aggregator can spoil one round of each study](bug-aggregator-spoils-a-round.md)
 - [An aggregator that forges an invitation can stop the sites that poll it](bug-aggregator-holds-its-sites.md)
@@ -674,19 +681,14 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [Poison of an ordinary size is counted](bug-ordinary-poison.md)
 - [Rare stalls of a majority that runs](bug-rare-stalls-of-replicas.md)
 - [Small counts can still follow from figures that are shown](bug-other-counts-show.md)
-- [Some caps on weights never rise again](bug-cap-stays-low.md)
 - [The monitoring port names the studies, and an export shows other studies' pace](bug-studies-show-to-outsiders.md)
 - [The retry of an aborted sum can show how a site's records have changed](bug-retry-shows-records.md)
-- [After a forced start, sites that missed a lost sum with idle sites can join a second one](bug-unaware-sites-free-a-model.md)
 - [The time at which a site comes online is outside its epsilon](bug-outside-epsilon.md)
-- [The waiver that ends a wait for a missing site shows that site's update](bug-waiver-shows-update.md)
 - [Two attempts at a round show the nodes one site's size class](bug-size-classes.md)
 - [Two evaluations of nearly the same model can show one hospital's figures](bug-figures-of-one-model.md)
 - [Two studies from nearly the same model show a hospital's update](bug-nearly-equal-models.md)
 - [Updates with few values can still be read in some cases](bug-blur-leaves-traces.md)
 - [Versions and the log are lost if every copy of them is](bug-every-copy-lost.md)
-- [While the cap on weights may not fall, an idle site can have every round aborted](bug-idle-site.md)
-- [With a low quorum or very unequal weights, sites refuse the last version of a study that was stopped in mid-round](bug-stop-blocks-next-study.md)
 - [With exact metrics, a hidden count can sometimes be worked out](bug-hidden-count-follows.md)
 - [With named sums, one site can have every round aborted](bug-one-site-disagrees.md)
 - [With noise, a needed site that loses its state in two spoiled rounds needs an operator](bug-state-lost-twice.md)

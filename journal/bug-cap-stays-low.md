@@ -1,6 +1,6 @@
 # Some caps on weights never rise again
 
-**This bug is open** in the case under "What is left". It remained from [weights that were flattened for good](bug-idle-sites-flatten-weights.md).
+**This bug went with [the gate](removing-the-gate.md).** The cap on weights no longer moves. The rest of this entry describes release 0.5.0.
 
 **How it showed.** One site of 80 samples and six of 2 are just balanced. One round without some light sites lowered the cap to 2, and it stayed there when they returned. In a study with named sums no cap rose.
 

@@ -1,6 +1,6 @@
 # While the cap on weights may not fall, an idle site can have every round aborted
 
-**This bug is open,** except where the least cap that the root has signed for is enough.
+**This bug went with [the gate](removing-the-gate.md).** There is no cap that may not fall. [A revision](revisions.md) signs a lower `max_samples`. The rest of this entry describes release 0.5.0.
 
 **How it shows.** [An attack on the proven uploads](attacking-the-proven-uploads.md) found it. A hostile site proves an update of zeros, under a weight with which the cohort is just balanced, such as 80 beside six sites of 2.
 Each round is aborted, and nobody is named. The reason is `one_site_outweighs`, or `too_few_moved` if under three sites moved.

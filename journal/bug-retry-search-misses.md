@@ -1,6 +1,6 @@
 # Among more than twelve very unequal sites, the search can miss a safe retry
 
-**This bug is open,** though it is rarer than it was (K54).
+**This bug went with [the gate](removing-the-gate.md).** There is no such search. The rest of this entry describes release 0.5.0.
 
 **How it shows.** The study waits and asks for a waiver, although some set of its online sites is allowed.
 

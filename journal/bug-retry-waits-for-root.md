@@ -1,6 +1,6 @@
 # A small study waits for the root where going on would expose a site
 
-**This bug is open.**
+**This bug went with [the gate](removing-the-gate.md).** No retry and no repeated step needs a waiver. The rest of this entry describes release 0.5.0.
 
 **How it shows.** [The check of the promises](promise-check.md) meets it in a study with fewer than three sites to spare. A sum is opened and then aborted, and one of its sites stays away. Or `study restore` goes back to a step that has been saved.
 A majority of the replicas and a quorum of sites run, and yet no version comes until the missing site returns or the root signs a waiver. If the root signs for a missing site, the two sums give that site's update. The check recovered it with a cosine of 1.000000.

@@ -1,6 +1,6 @@
 # With a low quorum or very unequal weights, sites refuse the last version of a study that was stopped in mid-round
 
-**This bug is open** for the sites that are listed under "What is left". It is fixed for the others.
+**This bug went with [the gate](removing-the-gate.md).** `study stop` lets the round under way finish. The rest of this entry describes release 0.5.0.
 
 **How it showed.** An independent review found it while attacking [the fix for two studies from one model](bug-two-studies.md), which caused it (K64). `study stop` aborts a round after three of four sites have uploaded. A new study starts from the last version, and the cluster allows that, since no sum was opened on it.
 But those three sites withdrew from every round as `same_model`, so the study never saved a version.

@@ -1,6 +1,6 @@
 # After a forced start, sites that missed a lost sum with idle sites can join a second one
 
-**This bug is open** if the forgotten sum had idle sites. It is fixed for unequal weights.
+**This bug went with [the gate](removing-the-gate.md).** A site never frees a model for which it has uploaded. The rest of this entry describes release 0.5.0.
 
 **Who found it.** An independent test of the fixes (QM7). Release 0.4.0 does not have it.
 

@@ -1,6 +1,6 @@
 # The waiver that ends a wait for a missing site shows that site's update
 
-**This bug is open** (K35).
+**This bug went with [the gate](removing-the-gate.md).** There is no such waiver. [A revision](revisions.md) can expose a site too, but says so, and needs the approval of those that stay. The rest of this entry describes release 0.5.0.
 
 **How it shows.** A sum is opened and lost, and one of its sites never returns. The root names it in a waiver, and the retry differs from the lost sum by its update.
 

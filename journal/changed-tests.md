@@ -1784,3 +1784,19 @@ The notes and the watch by which an agent for a series guessed at another's run 
 | `test_with_a_kit_that_lists_no_folders…`, the expected failure `test_it_leaves_that_run_even_if…`, and `test_a_runs_lost_folder_is_replaced…` | Replaced by `test_an_agent_that_takes_a_run_without_its_folder_does_not_reset_its_local_tensors`, for a read-only kit, a moved folder and a lost one. It demands that the trainer gets no task and no version is saved. It no longer demands that the agent passes over the run. |
 | `test_the_second_of_two_agents_for_a_series_returns_to_its_own_run` | Its two cases with moved folders became that test's case `moved`. The other two are unchanged. |
 | `the_steps_to_a_version…`, `a_version_descends_from_no_training…` | The first went with the work notes. The second moved to the protocol's crate with its function. |
+
+## The gate is removed
+
+[The decision](removing-the-gate.md) removed what these tests were about. A row in bold promises less than before.
+
+| Tests | Change | What replaces them |
+|---|---|---|
+| The retry rule: secagg's `retry.rs`, most of the ledger's `retries.rs` and `gate.rs`, five of `failing_sites.rs`, one each of `aborts.rs`, `choosing.rs` and `reports.rs`, the alliance's `retries.rs`, the solver and its promises in the histories, and `retry.rs` in the simulation and the checker | Deleted | The tests of teams, in the ledger, the histories, the simulation and `test_teams.py`. The cases on one clipping bound and on steps of zeros are in `clipping.rs`. |
+| Changed terms: `other_training.rs`, `changed_weights.rs`, `repeated_steps.rs`, the verifier's and the checker's `terms.rs`, two tests of work notes in `time_box.rs`, and two of `test_going_back.py` | Deleted | **Nothing,** except that a team's weights are fixed. A repeated step can show changed records or training, and the manual says so. |
+| Waivers: tests in the ledger's `going_back.rs`, `restores.rs` and `open_bugs.rs`, the verifier's `retries.rs`, six doctored logs, `waivers.rs` in the simulation, one scenario test, `test_stalls.py`, `test_going_back.py` and three tests of migration | Deleted | The ledger's `revisions.rs` and `test_revisions.py`. `fixed_bounds.rs`, `test_accuracy.py` and `test_sums.py` use a revision. Other tests only lost their waiver. |
+| `test_no_waiver_lets_a_census_differ_from_another_in_one_further_site` | Deleted | **Nothing.** A revision names a study's own sites, and is not compared with other studies' totals. |
+| The moving cap: most of `heavy_sites.rs`, the verifier's `weights.rs` and `test_unequal_weights.py`, two of `weight_caps.rs`, and one each of the uploads, the scenarios and `test_runbook.py` | Deleted or rewritten | Lopsided sites wait and name a number, each step is the mean under the signed weights, and a small site that reboots costs no training. |
+| A site that claims most of the weight, in `test_one_sum.py` and the floods | They demand that no sum is opened | **The study now waits** until that site is revoked or `max_samples` is lowered. |
+| A stop in mid-round, in `test_same_model.py` | It lets the round finish | The expected failures for a low quorum now pass. **After `--now`, or if the agents have ended, the last version is refused.** Tests that only need a study to end pass `--now`. |
+| `late_sites.rs`, `rejected_sums.rs` and the liveness tests | Lopsided weights stand in for the retry rule | They demand progress from any healthy quorum, which is stricter. |
+| The scenarios' root, which signed waivers | Deleted | Nothing needs it. |

@@ -117,10 +117,7 @@ def features_together(stage: Stage) -> None:
         stage.note_best("mixed")
         numbers = ["--from-version", 2, "--at-version", newest]
         stage.offline("study", "sign-restore", "mixed.json", *numbers, "--out", "back.json")
-        # A step that clipped a site is repeated only if a waiver names them all.
-        terms = ["--at-version", newest + 1, *(f"--site=s{site}" for site in range(6))]
-        stage.offline("study", "sign-waiver", "mixed.json", *terms, "--out", "waiver.json")
-        stage.steer("mixed", "restore", "back.json", "--waiver", "waiver.json", kind="restored")
+        stage.steer("mixed", "restore", "back.json", kind="restored")
         stage.note_best("mixed")
         stage.steer("mixed", "resume", kind="resumed")
         storm(stage, 2)

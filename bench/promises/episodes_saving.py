@@ -322,9 +322,6 @@ def deleting(stage: Stage) -> None:
         newest = stage.pause("adam")
         go_back(stage, "adam", 2, newest)
         stage.steer("adam", "resume", kind="resumed")
-        options = ["--at-version", newest + 1, "--same-sites", "--out", "waiver.json"]
-        stage.offline("study", "sign-waiver", "adam.json", *options)
-        stage.steer("adam", "allow-retry", "waiver.json", kind="retry_allowed")
         while_the_leader_dies(stage, lambda: keep_only(stage, "adam", last=2, every=5, keep=newest + 1))
         storm(stage, 3)
         note_own_copies(stage, "adam")

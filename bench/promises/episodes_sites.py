@@ -1,7 +1,6 @@
 """Episodes in which a site is revoked, restored, failing, hung, late or cut off."""
 
 import contextlib
-import re
 import shutil
 import time
 from dataclasses import replace
@@ -80,16 +79,13 @@ def failing_site(stage: Stage) -> None:
 
 
 @episode
-def retry_with_a_waiver(stage: Stage) -> None:
-    """A site is revoked as its opened round is aborted. The study has no site to spare, so the root signs."""
+def retry_without_a_revoked_site(stage: Stage) -> None:
+    """A site is revoked as its opened round is aborted."""
     stage.begin(3, [Trial("small", 6, 4, deadline_s=5, repeats_itself=True)])
     with stage.gate("small") as held:
         revoke(stage, 5)
         stage.steer("small", "abort-round", held, kind="aborted", round=held)
-    time.sleep(15)
-    if wait := stage.note_wait("small"):
-        stage.waive("small", wait)
-    stage.expect_progress("after the waiver")
+    stage.expect_progress("without that site")
 
 
 @episode
@@ -229,14 +225,7 @@ def go_back_without_a_site(stage: Stage) -> None:
     revoke(stage, 4)
     numbers = ["--from-version", newest - 1, "--at-version", newest]
     stage.offline("study", "sign-restore", "small.json", *numbers, "--out", "restore.json")
-    reply = stage.call("study", "restore", "restore.json", "--kit", "operator")
-    named = re.findall(r"--site (s\d+)", reply.stderr.decode())
-    has_changed = bool(stage.lines("restored"))
-    stage.record.add("warnings", code=reply.returncode, named=named, needed=["s4"], has_changed=has_changed)
     restore = ["study", "restore", "restore.json"]
-    for file, option in [("site.json", "--site=s4"), ("same.json", "--same-sites")]:
-        stage.offline("study", "sign-waiver", "small.json", "--at-version", newest + 1, option, "--out", file)
-        restore += ["--waiver", file]
     while_the_leader_dies(stage, lambda: stage.operate(*restore, logs={"kind": "restored"}))
     stage.steer("small", "resume", kind="resumed")
     stage.expect_progress("after `study restore`")

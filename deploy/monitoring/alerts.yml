@@ -114,7 +114,7 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "The retry rule holds {{ $labels.study }} until a site returns"
+          summary: "{{ $labels.study }} waits for the root's signature"
           runbook: docs/runbook.md#retryblocked
 
       - alert: RoundsKeepAborting

@@ -77,8 +77,8 @@ class Cluster:
         replica = self.replica(number)
         replica["pid"] = self._start(f"replica-{number}", replica["command"]).pid
 
-    def steer(self, act: str) -> None:
-        self.ask("study", act)
+    def steer(self, *act: str) -> None:
+        self.ask("study", *act)
 
     def status(self) -> dict:
         return json.loads(self.ask("status", "--json"))

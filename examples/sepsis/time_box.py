@@ -74,7 +74,7 @@ def run_study(arguments: argparse.Namespace, way: str, test: records.Records) ->
         wait_for(lambda: cluster.status()["sites_online"] == sites, "the sites to start")
         cluster.steer("resume")
         time.sleep(arguments.seconds)
-        cluster.steer("stop")
+        cluster.steer("stop", "--now")
         began, saved = cluster.audit("resumed")[0]["at"], cluster.audit("saved")
         curve = [
             ((line["at"] - began) / 1e3, auroc_of(cluster.model(line["version"]), test)) for line in saved

@@ -9,11 +9,13 @@ import signal
 import socket
 import threading
 import time
+import tomllib
 from collections.abc import Callable
 from pathlib import Path
 
 from OpenSSL import SSL
 
+import study
 from alliance import NODES, SITES, Alliance, command, free_port
 from cluster import wait_for
 
@@ -118,6 +120,27 @@ class Mishaps(Alliance):
         terms = f"--at-version {version} --after-backup {formed}"
         self.run(f"study sign-waiver charter.json {terms} --root root --out waiver.json")
         self.operate("study allow-retry waiver.json")
+
+    def sign_revision(self, options: str = "", **changes) -> str:
+        """Changes the study file, and signs it as `charter.json`. Returns what the root is shown."""
+        study.write(self.folder, tomllib.loads((self.folder / "study.toml").read_text()) | changes)
+        line = f"study sign study.toml --revises charter.json --root root --out charter.json {options}"
+        return self.attempt(line, check=True).stdout
+
+    def approve(self, *sites: str) -> None:
+        for site in sites:
+            self.run(f"approve charter.json --kit {site}")
+
+    def revise(self, approving, options: str = "", **changes) -> None:
+        """These hospitals approve the revision, and it takes effect."""
+        self.sign_revision(options, **changes)
+        self.operate("study revise charter.json")
+        self.approve(*approving)
+        wait_for(lambda: self.status()["revision"]["in_force"], "the revision")
+
+    def verify(self) -> None:
+        self.write("audit.jsonl", self.attempt("audit export --kit operator", check=True).stdout)
+        self.run("audit verify audit.jsonl --kit operator")
 
     def advance_after_restore(self, versions: int, sites=SITES) -> None:
         """The hospital of each of these sites accepts the restore once its agent has stopped."""

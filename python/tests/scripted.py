@@ -29,7 +29,7 @@ SMALL_STEPS = 'new["w"] += 1e-3 * draw(new["w"].shape, task.version, site)'
 
 # Aborts that say nothing against the updates. A busy machine can cause most of them.
 HARMLESS = ("too_few_keys", "too_few_deals", "too_few_uploads", "too_few_confirmations", "too_few_shares")
-HARMLESS += ("window_rule", "retry_rule", "batch_lost", "shares_lost", "recalibrate")
+HARMLESS += ("window_rule", "batch_lost", "shares_lost", "recalibrate")
 
 
 class Scripted(Mishaps):

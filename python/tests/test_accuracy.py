@@ -155,10 +155,10 @@ def test_fedadam_with_a_tiny_tau_is_refused_or_accurate_on_a_large_model(scripte
     assert [line["cause"] for line in scripted.audit("recalibrated")] in ([], ["too_coarse"])
 
 
-def test_fixed_bounds_that_would_clip_every_site_hold_the_study_until_the_root_waives_them(scripted):
+def test_fixed_bounds_that_would_clip_every_site_hold_the_study_until_a_revision_frees_them(scripted):
     """Round 2 clips one site, and its model is rejected. In the retry all updates have grown.
 
-    The waiver comes while a round is under way, as it nearly always does when training takes minutes.
+    The revision comes while a round is under way, as it nearly always does when training takes minutes.
     """
     scripted.write("check.sh", "if rm veto; then touch rejected; exit 1; fi")
     scripted.node_options = "--validate 'sh check.sh'"
@@ -171,16 +171,16 @@ def test_fixed_bounds_that_would_clip_every_site_hold_the_study_until_the_root_w
     """)
     scripted.play(1)
     scripted.write("veto")
-    assert "sign-waiver" in wait_for_repeat(scripted, "bounds_fixed")
+    assert "--revises" in wait_for_repeat(scripted, "bounds_fixed")
     assert scripted.status()["version"] == 1
 
     scripted.write("hold")
     wait_for(
         lambda: (scripted.folder / "held-0").exists() and scripted.status()["stage"] == "upload", "a round"
     )
-    sites = " ".join(f"--site {site}" for site in scripted.sites)
-    scripted.run(f"study sign-waiver charter.json --at-version 1 {sites} --root root --out waiver.json")
-    scripted.operate("study allow-retry waiver.json")
+    scripted.sign_revision("--renew-teams")
+    scripted.operate("study revise charter.json")
+    scripted.approve(*scripted.sites)
     (scripted.folder / "hold").unlink()
     wait_for(lambda: scripted.status()["version"] == 2, "version 2")
     assert error(scripted.step(2), scripted.mean_update(2)) < 1e-3

@@ -41,8 +41,7 @@ def test_scaffold_reaches_the_optimum_after_going_back_and_after_a_control_is_da
     mishaps.advance(5)
     sign = "charter.json --root root --out"
     mishaps.run(f"study sign-restore {sign} back.json --from-version 2 --at-version 5")
-    mishaps.run(f"study sign-waiver {sign} same.json --at-version 6 --same-sites")
-    mishaps.operate("study restore back.json --waiver same.json")
+    mishaps.operate("study restore back.json")
     mishaps.advance(3)
     assert all("all sites begin afresh" in mishaps.log(site) for site in SITES)
     for file in (mishaps.folder / "1").iterdir():
@@ -60,8 +59,7 @@ def test_scaffold_goes_on_if_its_step_of_zeros_is_refused(mishaps):
     mishaps.advance(5)
     sign = "charter.json --root root --out"
     mishaps.run(f"study sign-restore {sign} back.json --from-version 2 --at-version 5")
-    mishaps.run(f"study sign-waiver {sign} same.json --at-version 6 --same-sites")
-    mishaps.operate("study restore back.json --waiver same.json")
+    mishaps.operate("study restore back.json")
     mishaps.advance(3)
 
 
@@ -177,8 +175,7 @@ def test_a_finished_forest_has_all_its_trees_after_going_back(mishaps):
     mishaps.wait_for_version(reached)
     sign = "charter.json --root root --out"
     mishaps.run(f"study sign-restore {sign} back.json --from-version {reached - 4} --at-version {reached}")
-    mishaps.run(f"study sign-waiver {sign} same.json --at-version {reached + 1} --same-sites")
-    mishaps.operate("study restore back.json --waiver same.json")
+    mishaps.operate("study restore back.json")
     mishaps.operate("study resume")
     for site in SITES:
         assert mishaps.processes[site].wait(TIMEOUT_S) == 0, mishaps.log(site)

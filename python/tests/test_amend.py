@@ -23,7 +23,6 @@ CHANGES = [
     ("colluders", 2),
     ("trainable", ["w"]),
     ("max_samples", 7),
-    ("least_weight_cap", 2),
     ("precision", 0.1),
 ]
 AMEND = "study amend study.toml --kit operator --timeout 300s"

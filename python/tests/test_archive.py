@@ -52,8 +52,7 @@ def test_no_version_leaves_the_nodes_for_folders_that_only_one_machine_has(misha
     use_two_folders(mishaps)
     # Version 3, which is the last to be archived, is in the shared folders already.
     mishaps.run("study sign-restore charter.json --from-version 1 --at-version 2 --root root --out back.json")
-    mishaps.run("study sign-waiver charter.json --at-version 3 --same-sites --root root --out waiver.json")
-    mishaps.operate("study restore back.json --waiver waiver.json")
+    mishaps.operate("study restore back.json")
     mishaps.advance(1)
     for folder in FOLDERS:
         (mishaps.folder / f"local-{folder}").mkdir()

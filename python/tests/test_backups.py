@@ -102,7 +102,7 @@ def test_under_a_rule_a_backup_gets_all_that_it_lists_and_holds_nothing_once_it_
 def test_the_loss_of_a_finished_studys_optimizer_state_costs_no_backup(mishaps):
     mishaps.begin(optimizer={"name": "FedAdam"})
     mishaps.advance(1)
-    mishaps.operate("study stop")
+    mishaps.operate("study stop --now")
     mishaps.operate("cluster backup backup")
     (state,) = (mishaps.folder / "backup").glob("optimizer-*")
     copies = [mishaps.folder / f"data-{it}/models" / state.name.removeprefix("optimizer-") for it in NODES]

@@ -127,8 +127,7 @@ def test_a_step_that_is_repeated_after_a_restore_has_the_same_blur(scripted):
     scripted.run(
         "study sign-restore charter.json --from-version 0 --at-version 1 --root root --out back.json"
     )
-    scripted.run("study sign-waiver charter.json --at-version 2 --same-sites --root root --out waiver.json")
-    scripted.operate("study restore back.json --waiver waiver.json")
+    scripted.operate("study restore back.json")
     scripted.advance(1)
     assert error(scripted.step(3), scripted.step(1)) < 2e-3
 

@@ -321,7 +321,7 @@ def test_a_study_pauses_when_the_pooled_evaluation_reaches_its_target(model):
     with running(model.parent, scripts(body), rounds=50, target={"auroc": 0.9}, **every_count) as cluster:
         wait_for(lambda: cluster.audit("target_reached"), "the target")
         assert [line["version"] for line in cluster.audit("target_reached")] == [2]
-        cluster.steer("stop")
+        cluster.steer("stop", "--now")
         finish(cluster)
         metrics = [line["metrics"] for line in cluster.audit("saved")]
     assert [figures["auroc_millionths"] for figures in metrics] == [666_667, 666_667, 1_000_000]

@@ -9,7 +9,7 @@ from mishaps import Mishaps, damage_contents
 
 
 def delete_all(mishaps: Mishaps) -> None:
-    mishaps.operate("study stop")
+    mishaps.operate("study stop --now")
     terms = f"--at-version {mishaps.status()['version']} --all"
     mishaps.run(f"study sign-delete charter.json {terms} --root root --out delete.json")
     mishaps.operate("study delete delete.json")

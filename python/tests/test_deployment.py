@@ -277,7 +277,7 @@ def test_a_hospital_that_missed_a_runs_end_and_extension_joins_the_others_in_the
         mishaps.processes["c"].send_signal(signal.SIGSTOP)
         # The answer to its last poll must not tell it of the end.
         mishaps.operate("study abort-round 1 --study test-1")
-    mishaps.operate("study stop --study test-1")
+    mishaps.operate("study stop --now --study test-1")
     start_run(mishaps, 2)
     wait_for(lambda: mishaps.operate("status --study test-2")["sites_online"] == 2, "two sites in run 2")
     path = mishaps.folder / "study.toml"

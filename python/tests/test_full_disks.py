@@ -226,7 +226,7 @@ def test_deleted_versions_are_named_as_such_and_missed_by_no_refill_or_backup(mi
 
     mishaps.run("study sign-delete charter.json --at-version 7 --root root --out delete.json")
     assert "has not finished" in mishaps.attempt("study delete delete.json --kit operator").stderr
-    mishaps.operate("study stop")
+    mishaps.operate("study stop --now")
     assert "nothing was deleted" in mishaps.attempt("study keep delete.json --kit operator").stderr
     mishaps.operate("study delete delete.json")
     wait_until_stored(mishaps, 7)

@@ -213,7 +213,7 @@ def test_a_site_that_now_refuses_stays_until_no_inquest_can_ask_about_its_last_r
     gate.touch()
     wait_for(lambda: alliance.audit("saved"), "the round's end")
     if not exit_code:
-        alliance.operate("study stop")
+        alliance.operate("study stop --now")
     assert agent.wait(TIMEOUT_S) == exit_code
     rounds = alliance.run("report --kit a")["studies"]["test"]["rounds"]
     assert {round["outcome"] for round in rounds.values()} - {"not_joined"} == {"counted"}

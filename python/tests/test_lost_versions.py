@@ -79,7 +79,7 @@ def test_a_study_does_not_go_back_to_a_version_that_no_node_has(mishaps):
 def test_a_study_starts_although_the_last_model_of_another_is_lost(mishaps):
     mishaps.begin()
     mishaps.advance(1)
-    mishaps.operate("study stop")
+    mishaps.operate("study stop --now")
     damage_every_copy(mishaps, 1)
     mishaps.start_study(parameters=7, name="next")
 
@@ -169,8 +169,7 @@ def go_back_to_an_archived_version(mishaps: Mishaps) -> None:
     begin_with_an_archive(mishaps)
     mishaps.operate("cluster archive --before 3")
     mishaps.run("study sign-restore charter.json --from-version 1 --at-version 3 --root root --out back.json")
-    mishaps.run("study sign-waiver charter.json --at-version 4 --same-sites --root root --out waiver.json")
-    mishaps.operate("study restore back.json --waiver waiver.json")
+    mishaps.operate("study restore back.json")
 
 
 def test_a_study_that_has_just_gone_back_goes_on_from_the_archive_if_its_model_is_damaged(mishaps):

@@ -36,23 +36,22 @@ def test_three_sites_that_moved_are_enough(scripted):
 
 def test_no_sum_is_opened_in_which_one_site_has_nine_tenths_of_the_weight(scripted):
     scripted.open(FOUR_DELIVER, samples=[81, 3, 3, 3, 81, 81])
-    assert is_kept_closed(scripted, "sign-cap", quorum=4, least_weight_cap=4)
+    assert is_kept_closed(scripted, "max_samples", quorum=4)
 
 
 def test_no_sum_is_opened_from_which_one_of_two_heavy_sites_could_read_the_others_update(scripted):
     scripted.open(FOUR_DELIVER, samples=[4000, 4000, 3, 3, 4000])
-    assert is_kept_closed(scripted, "sign-cap", quorum=4, least_weight_cap=4)
+    assert is_kept_closed(scripted, "max_samples", quorum=4)
 
 
 def test_the_weight_of_sites_that_did_not_move_hides_nobody(scripted):
     scripted.open(f"if site < 3: {SMALL_STEPS}", samples=[4000, 3, 3, 1000, 1000])
-    assert is_kept_closed(scripted, "sign-cap", least_weight_cap=27)
+    assert is_kept_closed(scripted, "max_samples")
 
 
-def test_idle_sites_lower_the_cap_as_far_as_the_root_has_signed_for_if_that_is_enough(scripted):
+def test_a_lower_max_samples_lets_a_study_go_on_whose_idle_sites_hide_nobody(scripted):
     scripted.open(f"if site < 3: {SMALL_STEPS}", samples=[4000, 3, 3, 1000, 1000])
-    scripted.play(1, least_weight_cap=4)
-    assert scripted.audit("saved")[0]["weight_cap"] == 4
+    scripted.play(1, max_samples=4)
 
 
 def test_a_shown_site_that_only_scores_leaves_the_others_their_weights(scripted):
@@ -60,7 +59,7 @@ def test_a_shown_site_that_only_scores_leaves_the_others_their_weights(scripted)
     scripted.play(1, disclosure={"shown_sites": ["s3"]})
     mean = np.average([scripted.update(1, site) for site in range(3)], 0, [30, 20, 10])
     assert error(scripted.step(1), mean) < 2e-3
-    assert scripted.audit("saved")[0]["sites"] == scripted.sites and not scripted.audit("cap_lowered")
+    assert scripted.audit("saved")[0]["sites"] == scripted.sites
     scripted.write("audit.jsonl", scripted.attempt("audit export --kit operator", check=True).stdout)
     scripted.run("audit verify audit.jsonl --kit operator")
 
@@ -79,13 +78,15 @@ def test_a_shown_site_that_declares_one_sample_and_trains_is_told_why_it_is_not_
     wait_for(lambda: "declare the true number of samples" in log.read_text(), "the agent to say why")
 
 
-def test_a_site_that_claims_most_of_the_weight_cannot_stop_a_study_that_can_spare_it(scripted):
+def test_a_site_that_claims_most_of_the_weight_is_named_and_the_study_goes_on_once_it_is_revoked(scripted):
     scripted.open(samples=[10**9, 100, 100, 100])
-    scripted.play(1, quorum=3)
-    [saved] = scripted.audit("saved")
-    assert "s0" not in saved["sites"] or saved["weight_cap"] == 100
-    assert not scripted.audit("left_out"), "a site may be late, but none is left out for its weight"
-    assert "one_site_outweighs" not in [line["reason"] for line in scripted.audit("aborted")]
+    assert scripted.sign(quorum=3)
+    scripted.launch()
+    scripted.allow(1)
+    wait_for(lambda: (scripted.status()["cap_wait"] or {}).get("heaviest") == "s0", "the wait")
+    scripted.operate("roster revoke s0")
+    scripted.wait_for_version(1)
+    assert not scripted.audit("aborted")
 
 
 def test_a_site_with_no_samples_does_not_count_towards_the_quorum(scripted):

@@ -219,7 +219,7 @@ def test_room_is_made_by_archiving_and_by_deleting(mishaps: Mishaps) -> None:
     delete.run("study keep")
     wait_for(lambda: not any(mishaps.folder.glob(f"data-*/models/{saved[3]}")), "the rule to delete")
     assert mishaps.operate("model get --version 4 --out fourth")["hash"] == saved[4]
-    mishaps.operate("study stop")
+    mishaps.operate("study stop --now")
     delete.run("study sign-delete", fill={"3000": 5})
     delete.run("study delete")
     wait_for(lambda: not any(mishaps.folder.glob(f"data-*/models/{saved[4]}")), "the deletion")
@@ -265,34 +265,31 @@ def test_the_quorum_is_lowered_for_a_site_that_is_gone(mishaps: Mishaps) -> None
     assert_goes_on(mishaps, saved)
 
 
-def test_a_permit_lets_the_cap_on_weights_fall(mishaps: Mishaps) -> None:
+def test_a_revision_with_a_lower_max_samples_lets_lopsided_sites_go_on(mishaps: Mishaps) -> None:
     section = Section(mishaps, "UnequalWeights")
     trainer = (mishaps.folder / "train.py").read_text()
     mishaps.write("train.py", trainer.replace("samples=10", "samples=dict(a=5000, b=3000, c=500)[site]"))
-    mishaps.begin(least_weight_cap=1000)
+    mishaps.begin()
     goal = mishaps.allow(1)
-    wait_for(lambda: "sign-cap --least 500" in section.run("status", KIT), "`status` to name the obstacle")
-    section.run("study sign-cap")
-    section.run("study allow-cap")
+    wait_for(lambda: "max_samples = 4499" in section.run("status", KIT), "`status` to name the number")
+    mishaps.write("study.toml", (mishaps.folder / "study.toml").read_text().replace("20000", "4499"))
+    section.run("study sign")
+    section.run("study revise")
+    for site in SITES:
+        section.run("approve", fill={"st-marys": site})
     mishaps.wait_for_version(goal)
     assert_goes_on(mishaps, mishaps.versions())
 
 
 def test_a_study_goes_back_and_then_lacks_a_site_of_the_repeated_step(mishaps: Mishaps) -> None:
     back = Section(mishaps, "Go back to an earlier version", "operations.md")
-    section = Section(mishaps, "RetryBlocked")
     mishaps.begin((*SITES, "st-marys"))
     mishaps.advance(2)
     saved = mishaps.versions()
     back.run("study sign-restore", fill={"38": 1, "41": 2})
     back.run("study restore restore.json")
     mishaps.operate("roster revoke st-marys")
-    back.run("study resume")
     mishaps.operate("study pause --at-version 4")
-    for option in section.quotes("--same-sites"), "--site st-marys":
-        wait_for(lambda it=option: f"--at-version 3 {it}`" in section.run("status", KIT), "the options")
-        section.run("study sign-waiver", fill={"41 --site st-marys": f"3 {option}"})
-        section.run("study allow-retry")
     mishaps.wait_for_version(4)
     assert_serves(mishaps, saved)
     np.testing.assert_allclose(newest_weights(mishaps), 2 * STEP, rtol=1e-3)

@@ -9,8 +9,8 @@ import safetensors.numpy
 
 import study
 import wardround
-from alliance import NODES, SMALLEST_STUDY
-from cluster import wait_for
+from alliance import NODES, SMALLEST_STUDY, command
+from cluster import TIMEOUT_S, wait_for
 from known_issue import known_issue, promise
 from mishaps import lose_memory
 from scripted import SMALL_STEPS, Scripted
@@ -98,52 +98,42 @@ def begin_a_round_that_waits(scripted: Scripted, sites: int, quorum: int) -> Non
 
 
 def stop_and_wait(scripted: Scripted) -> None:
-    scripted.operate("study stop")
+    scripted.operate("study stop --now")
     wait_for(lambda: all(map(scripted.has_exited, scripted.sites)), "the agents to finish")
 
 
-def sites_that_refuse_the_first_model(scripted: Scripted, sites: list[str]) -> set[str]:
+def sites_that_refuse(scripted: Scripted, version: int, sites: list[str]) -> set[str]:
     """Starts a second study from it, which needs all these sites."""
     for site in sites:
         (scripted.folder / f"{site}.state").rename(scripted.folder / f"{site}.pilot")
-    sign_second(scripted, scripted.model(0), invite=len(sites), quorum=len(sites))
+    sign_second(scripted, scripted.model(version), invite=len(sites), quorum=len(sites))
     scripted.attempt(START, check=True)
     scripted.start_agents(*sites, options="--study second")
 
     def refusing() -> set[str]:
         return {line["site"] for line in scripted.audit("withdrew") if line["cause"] == "same_model"}
 
-    wait_for(lambda: scripted.audit("saved") or refusing(), "the second study's first round")
+    wait_for(lambda: scripted.operate("status --study second")["finished"] or refusing(), "its first round")
     return refusing()
 
 
-@pytest.mark.parametrize(("sites", "quorum"), [(3, 3), (4, 4), (5, 4), (6, 5), (7, 5), (12, 8)])
+@pytest.mark.parametrize(("sites", "quorum"), [(3, 3), (5, 4), (6, 4), (8, 5), (12, 8)])
 def test_a_study_starts_from_the_last_version_of_one_that_was_stopped_in_mid_round(scripted, sites, quorum):
     begin_a_round_that_waits(scripted, sites, quorum)
+    stop = scripted.start("stop", command("study stop --kit operator --timeout 300s"))
+    wait_for(lambda: "--now" in scripted.log("stop"), "the command to say what it waits for")
+    scripted.write("notes/go", "")
+    assert stop.wait(TIMEOUT_S) == 0
+    assert (scripted.status()["finished"], scripted.status()["version"]) == (True, 1)
+    wait_for(lambda: all(map(scripted.has_exited, scripted.sites)), "the agents to finish")
+    assert not sites_that_refuse(scripted, 1, scripted.sites)
+
+
+def test_no_study_starts_from_a_model_whose_round_was_cut_off_after_some_uploads(scripted):
+    begin_a_round_that_waits(scripted, 4, 4)
     stop_and_wait(scripted)
-    assert not sites_that_refuse_the_first_model(scripted, scripted.sites)
-
-
-@pytest.mark.parametrize(("sites", "quorum"), [(3, 3), (5, 4), (12, 8)])
-@pytest.mark.parametrize("are_restarted", [False, True])
-def test_so_it_does_if_the_agents_were_ended_before_the_study(scripted, sites, quorum, are_restarted):
-    begin_a_round_that_waits(scripted, sites, quorum)
-    scripted.end(*scripted.sites)
-    if are_restarted:
-        scripted.start_agents(*scripted.sites)
-        wait_for(lambda: len(scripted.audit("accepted")) == 2 * (quorum - 1), "the next round's uploads")
-        scripted.end(*scripted.sites)
-    scripted.operate("study stop")
-    assert not sites_that_refuse_the_first_model(scripted, scripted.sites)
-
-
-@known_issue("stop-blocks-next-study")
-@pytest.mark.parametrize(("sites", "quorum"), [(6, 4), (8, 5)])
-def test_so_it_does_if_the_quorum_was_low(scripted, sites, quorum):
-    begin_a_round_that_waits(scripted, sites, quorum)
-    stop_and_wait(scripted)
-    refusing = sites_that_refuse_the_first_model(scripted, scripted.sites)
-    promise(not refusing, "the sites withdrew, although no sum was opened on that model")
+    sign_second(scripted, scripted.model(0))
+    assert REFUSAL in scripted.attempt(START).stderr
 
 
 @pytest.mark.parametrize("are_agents_ended", [False, True])
@@ -171,7 +161,7 @@ def test_the_sites_keep_a_model_if_the_cluster_stops_a_round_whose_sum_it_has_fo
     scripted.operate("cluster wait")
     stop_and_wait(scripted)
     assert (are_agents_ended or "the study has ended" in scripted.log("s0")) and not scripted.audit("saved")
-    assert sites_that_refuse_the_first_model(scripted, scripted.sites[:3])
+    assert sites_that_refuse(scripted, 0, scripted.sites[:3])
 
 
 def test_the_sites_still_refuse_a_model_on_which_the_finished_study_opened_a_sum(piloted):
@@ -211,7 +201,7 @@ def test_the_sites_still_refuse_a_model_whose_opened_sum_was_lost_with_the_clust
         scripted.restore()
     if way_back == "restore_and_waiver":
         scripted.waive()
-    scripted.operate("study stop")
+    scripted.operate("study stop --now")
     for site in scripted.sites:
         (scripted.folder / f"{site}.state").rename(scripted.folder / f"{site}.pilot")
     sign_second(scripted, first)
@@ -250,7 +240,7 @@ def repeat_a_forgotten_sum(scripted: Scripted, samples, quorum, unaware, idle=()
     for node in NODES:
         scripted.start_node(node, "--trust-disk" if node == 3 else "")
     scripted.operate("cluster wait")
-    scripted.operate("study stop")
+    scripted.operate("study stop --now")
     for site in sites:
         (scripted.folder / f"{site}.state").rename(scripted.folder / f"{site}.pilot")
     sign_second(scripted, first, accepted_risks=["dominant_site"])
@@ -270,10 +260,9 @@ def test_sites_that_missed_a_forgotten_sum_keep_its_model_if_they_hid_a_heavy_si
     assert {line["cause"] for line in scripted.audit("withdrew")} == {"same_model"}
 
 
-@known_issue("unaware-sites-free-a-model")
 def test_so_they_do_if_they_hid_the_only_other_site_that_moved(scripted):
     repeat_a_forgotten_sum(scripted, [100] * 9, 6, ["s0", "s1", "s2"], idle=(4, 5))
-    promise(not scripted.audit("saved"), "the sites sent a second update for that model")
+    assert not scripted.audit("saved"), "the sites sent a second update for that model"
 
 
 def test_a_series_whose_runs_share_their_values_is_not_signed(alliance):

@@ -59,8 +59,7 @@ def test_nesterov_with_a_schedule_steps_as_pytorch_does_through_a_leaders_death_
 
     sixth, sign = mishaps.status()["version"], "charter.json --root root --out"
     mishaps.run(f"study sign-restore {sign} back.json --from-version {sixth - 1} --at-version {sixth}")
-    mishaps.run(f"study sign-waiver {sign} same.json --at-version {sixth + 1} --same-sites")
-    mishaps.operate("study restore back.json --waiver same.json")
+    mishaps.operate("study restore back.json")
     mishaps.advance(3)
 
     saved = {}

@@ -23,9 +23,6 @@ def test_a_restore_undoes_the_local_tensors_too(scripted, from_version, expected
     signing = "--at-version 3 --root root --out back.json"
     scripted.run(f"study sign-restore charter.json --from-version {from_version} {signing}")
     scripted.operate("study restore back.json")
-    sites = " ".join(f"--site {site}" for site in scripted.sites)
-    scripted.run(f"study sign-waiver charter.json --at-version 4 {sites} --root root --out waiver.json")
-    scripted.operate("study allow-retry waiver.json")
     scripted.advance(2)
     assert [scripted.noted("given", version, 0)["own"] for version in (4, 5)] == [expected, expected + 1]
 

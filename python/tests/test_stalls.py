@@ -1,9 +1,7 @@
-"""A site that declines every retry of a small study is named, and a waiver lets the study go on."""
+"""A small study goes on although one site keeps declining."""
 
 import contextlib
 import json
-import os
-import subprocess
 import sys
 import time
 
@@ -71,27 +69,3 @@ def run_to(cluster: Cluster, version: int) -> None:
 def test_one_site_cannot_stall_a_study_for_good_by_a_recalibration(tmp_path):
     with paused_study(tmp_path, boost=300) as cluster:
         run_to(cluster, 6)
-
-
-def test_a_site_that_declines_the_retry_of_an_opened_sum_is_named_and_done_without_only_by_a_waiver(tmp_path):
-    """The nodes reject one model, which aborts its round after the sum of all twelve sites was opened."""
-    veto, validate = tmp_path / "veto", tmp_path / "validate.sh"
-    validate.write_text(f"! rm {veto}\n")
-    with paused_study(tmp_path, 1, "--validate", f"sh {validate}") as cluster:
-        run_to(cluster, 2)
-        veto.touch()
-        cluster.ask("study", "pause", "--at-version", "3")
-        wait = wait_for(lambda: cluster.status()["retry_wait"], "the retry rule to hold the study")
-        assert wait["failing"] == wait["exposed"] == ["site-0"]
-        assert "needs site-0" in cluster.ask("status")
-        # Release 0.2.0 went on by itself once a few retries and the charter's deadline had passed.
-        wait_for(lambda: len(cluster.audit("aborted")) >= 6, "more retries to fail")
-        assert cluster.status()["version"] == 2 and not cluster.audit("retry_deadline_passed")
-        alliance, waiver = tmp_path / "cluster", tmp_path / "waiver.json"
-        sign = ["study", "sign-waiver", alliance / "charter.json", "--at-version", "2", "--site", "site-0"]
-        program = os.environ.get("WARDROUND", "wardround")
-        subprocess.run([program, *sign, "--root", alliance / "root", "--out", waiver], check=True)
-        cluster.ask("study", "allow-retry", str(waiver))
-        run_to(cluster, 3)
-        (tmp_path / "audit.jsonl").write_text(cluster.ask("audit", "export"))
-        cluster.ask("audit", "verify", str(tmp_path / "audit.jsonl"))

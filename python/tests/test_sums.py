@@ -186,7 +186,7 @@ def count_in(scripted, version: int) -> tuple[float, int]:
     return pooled["count"], pooled.sites
 
 
-def test_a_study_waits_for_a_site_that_drops_out_until_it_returns_or_the_root_names_it(scripted):
+def test_a_study_waits_for_a_site_that_drops_out_until_it_returns_or_a_revision_removes_it(scripted):
     scripted.open(COUNTING, samples=[100] * 5)
     scripted.play(1, sums=COUNT, quorum=3)
     scripted.end("s4")
@@ -199,8 +199,7 @@ def test_a_study_waits_for_a_site_that_drops_out_until_it_returns_or_the_root_na
 
     scripted.end("s4")
     wait_for(lambda: scripted.status()["sites_online"] == 4, "the site to be missed")
-    scripted.run("study sign-waiver charter.json --at-version 2 --site s4 --root root --out waiver")
-    scripted.operate("study allow-retry waiver")
+    scripted.revise(scripted.sites[:4], sites=scripted.sites[:4], invite=4)
     scripted.advance(2)
     assert [count_in(scripted, version) for version in (1, 2, 3, 4)] == [(31, 5), (31, 5), (15, 4), (15, 4)]
     scripted.write("log.jsonl", scripted.attempt("audit export --kit operator", check=True).stdout)

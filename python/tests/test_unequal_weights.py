@@ -1,4 +1,4 @@
-"""A study lowers its cap on weights to count very unequal hospitals, and says why if it may not."""
+"""A weight is the lesser of `samples` and `max_samples`. Lopsided sites wait, and get no other weights."""
 
 import subprocess
 import sys
@@ -6,14 +6,12 @@ import sys
 import numpy as np
 import pytest
 
-import releases
 import study
 import wardround
-from alliance import NODES, SITES, SMALLEST_STUDY, command
+from alliance import SMALLEST_STUDY, command
 from cluster import TIMEOUT_S, wait_for
 from mishaps import within
 from scripted import SMALL_STEPS, error
-from stored import folders
 
 FIVE = [18000, 4000, 800, 600, 400]
 TRAINER = """
@@ -34,37 +32,41 @@ def dev(folder, samples: list[int], line: str = STEP, **changes) -> subprocess.C
     return subprocess.run(words, cwd=folder, capture_output=True, text=True, timeout=TIMEOUT_S)
 
 
-def verify(alliance) -> None:
-    (alliance.folder / "audit.jsonl").write_text(releases.export(alliance))
-    alliance.run("audit verify audit.jsonl --kit operator")
+def test_a_trial_of_lopsided_sites_names_the_max_samples_that_would_do_before_any_training(tmp_path):
+    run = dev(tmp_path, FIVE, quorum=4)
+    assert run.returncode != 0 and "max_samples = 16199" in run.stderr, run.stderr
+    assert not (tmp_path / "trained").exists()
 
 
-@pytest.mark.parametrize(("samples", "quorum", "cap"), [(FIVE, 4, 800), ([5000, 3000, 500], 3, 500)])
-def test_a_trial_counts_every_hospital_and_ends_by_naming_the_cap(tmp_path, samples, quorum, cap):
-    run = dev(tmp_path, samples, quorum=quorum, rounds=2)
-    assert run.returncode == 0 and "outweighs)" not in run.stderr, run.stderr
-    assert run.stdout.count(f" {len(samples)} sites\n") == 2 and "never counted" not in run.stdout
-    assert f"lowered to {cap} samples" in run.stdout.splitlines()[-1]
-
-
-@pytest.mark.parametrize(("risks", "cap"), [([], 800), (["dominant_site"], None)])
-def test_each_step_is_the_mean_under_the_cap_in_its_saved_line(scripted, risks, cap):
+@pytest.mark.parametrize("terms", [{"max_samples": 16199}, {"accepted_risks": ["dominant_site"]}])
+def test_each_step_is_the_mean_under_the_signed_weights(scripted, terms):
     scripted.open(samples=FIVE)
-    scripted.play(3, accepted_risks=risks)
-    assert [line.get("weight_cap") for line in scripted.audit("saved")] == [cap] * 3
-    assert scripted.status()["weight_cap"] == cap
-    scripted.samples = np.minimum(FIVE, cap or max(FIVE))
+    scripted.play(3, **terms)
+    scripted.samples = np.minimum(FIVE, terms.get("max_samples", max(FIVE)))
     assert all(error(scripted.step(version), scripted.mean_update(version)) < 1e-3 for version in (1, 2, 3))
     assert not scripted.audit("refused") and not scripted.audit("convicted")
-    verify(scripted)
+    scripted.verify()
 
 
-def test_sites_that_balance_the_heaviest_and_do_not_deliver_cost_one_round(scripted):
-    scripted.open(f"if site >= 4: import time; time.sleep(5); continue\n{SMALL_STEPS}", [81, 3, 3, 3, 81, 81])
-    scripted.play(1, quorum=4)
-    assert [line["reason"] for line in scripted.audit("aborted")].count("one_site_outweighs") <= 1
-    assert scripted.audit("saved")[0]["weight_cap"] == 3
-    verify(scripted)
+@pytest.mark.parametrize("teams", [False, True])
+def test_a_small_site_that_reboots_in_every_version_changes_no_weight_and_costs_no_training(scripted, teams):
+    """Without it the others are lopsided, so the round waits for it."""
+    held = 'while site == 3 and os.path.exists("hold"): open("held", "w"); __import__("time").sleep(0.1)'
+    diary = 'open("diary", "a").write(f"{task.version} {site}\\n")'
+    scripted.open(f"{held}\n{SMALL_STEPS}\n{diary}", samples=[7000, 1500, 500, 500])
+    scripted.play(1, quorum=3, teams=teams)
+    for version in 2, 3:
+        scripted.write("hold")
+        scripted.allow(1)
+        wait_for((scripted.folder / "held").exists, "the small site to train")
+        scripted.end("s3")
+        for file in "hold", "held":
+            (scripted.folder / file).unlink()
+        scripted.start_agents("s3")
+        scripted.wait_for_version(version)
+        assert error(scripted.step(version), scripted.mean_update(version)) < 1e-3
+    trainings = (scripted.folder / "diary").read_text().splitlines()
+    assert all(trainings.count(f"{version} {site}") == 1 for version in range(3) for site in range(3))
 
 
 def test_the_last_line_of_a_trial_names_the_sites_that_it_never_counted(tmp_path):
@@ -73,67 +75,39 @@ def test_the_last_line_of_a_trial_names_the_sites_that_it_never_counted(tmp_path
     assert run.stdout.endswith("never counted, so no version has their records: site-2.\n")
 
 
-@pytest.mark.parametrize("way_on", ["another site", "a permit"])
-def test_a_cluster_waits_without_training_rather_than_go_below_its_least_cap(scripted, way_on):
+@pytest.mark.parametrize("teams", [False, True])
+@pytest.mark.parametrize("way_on", ["another site", "a revision"])
+def test_a_cluster_of_lopsided_sites_waits_without_training_and_says_what_ends_that(scripted, way_on, teams):
     scripted.open(samples=[5000, 3000, 500, 2000])
-    assert scripted.sign(quorum=3, rounds=1, least_weight_cap=1000)
+    assert scripted.sign(quorum=3, rounds=1, teams=teams, expected_training_s=2)
     scripted.operate("study start study.toml --charter charter.json")
     scripted.start_agents("s0", "s1", "s2")
-    obstacle = {"kind": "below_least", "least_weight_cap": 1000}
-    expected = {"heaviest": "s0", "needed_cap": 500, "obstacle": obstacle}
 
     def waits() -> bool:
-        status = scripted.status()
-        assert status["round"] == 0
-        return status["leader"] == status["node"] and status.get("cap_wait") == expected
+        said = scripted.attempt("status --kit operator", check=True).stdout
+        assert scripted.status()["round"] == 0
+        return "max_samples = 4499" in said and "--revises" in said
 
     wait_for(waits, "the wait")
     # The first round would start once no further site has come online for a moment.
     assert not within(4, lambda: scripted.status()["round"])
-    for line in ["status", "study resume"]:
-        said = scripted.attempt(f"{line} --kit operator", check=True).stdout
-        assert "sign-cap --least 500" in said
-    assert scripted.run("status --kit s3")["cap_wait"] == expected | {"heaviest": None, "needed_cap": None}
+    assert "4499 " not in scripted.attempt("status --kit s3", check=True).stdout
 
     scripted.end(f"node-{scripted.status()['leader']}")
     wait_for(waits, "the next leader to wait")
-    assert not within(4, lambda: scripted.status()["round"])
-    if way_on == "a permit":
-        scripted.run("study sign-cap charter.json --least 500 --root root --out permit.json")
-        scripted.operate("study allow-cap permit.json")
+    if way_on == "a revision":
+        scripted.revise(["s0", "s1", "s2"], max_samples=4499)
     else:
         scripted.start_agents("s3")
     scripted.wait_for_version(1)
-    [saved] = scripted.audit("saved")
-    assert (saved.get("weight_cap"), len(saved["sites"])) == ((500, 3) if way_on == "a permit" else (None, 4))
-    verify(scripted)
+    assert len(scripted.audit("saved")[0]["sites"]) == (3 if way_on == "a revision" else 4)
+    scripted.verify()
 
 
-def test_signing_shows_the_cap_for_the_hospitals_sizes_and_approving_states_the_rule(scripted):
+def test_signing_names_the_max_samples_that_the_hospitals_sizes_need(scripted):
     scripted.open(samples=FIVE)
     sign = f"study sign study.toml --root root --out other.json --samples {','.join(map(str, FIVE))}"
-    assert not scripted.sign(least_weight_cap=0) and not scripted.sign(least_weight_cap=20001)
-    assert scripted.sign(least_weight_cap=801)
-    assert "a cap of 800 " in scripted.attempt(sign).stderr and not (scripted.folder / "other.json").exists()
-    assert scripted.sign(least_weight_cap=800)
-    assert "cap on weights to 800." in scripted.attempt(sign, check=True).stdout
-    assert "If that is below 800" in scripted.attempt("approve other.json --kit s0").stdout
-
-
-@pytest.mark.parametrize("stored", ["0.3.0"], indirect=True)
-def test_a_study_under_an_old_charter_waits_until_the_root_signs_the_rule(stored):
-    trainer = stored.folder / "train.py"
-    trainer.write_text(trainer.read_text().replace("=samples(site)", "=dict(a=5000, b=3000, c=500)[site]"))
-    stored.run(f"migrate {folders(*NODES)}")
-    stored.start_nodes()
-    for site in SITES:
-        releases.start_site(stored, "open", site)
-    stored.operate("cluster wait")
-    wait = {"heaviest": "a", "needed_cap": 500, "obstacle": {"kind": "unsigned"}}
-    wait_for(lambda: stored.operate("status --study open")["cap_wait"] == wait, "the wait")
-
-    stored.run("study sign-cap open.charter.json --root root --out permit.json")
-    stored.operate("study allow-cap permit.json --study open")
-    wait_for(lambda: stored.operate("status --study open")["finished"], "the study to finish")
-    assert stored.audit("saved")[-1]["weight_cap"] == 500
-    verify(stored)
+    assert scripted.sign()
+    assert "16199" in scripted.attempt(sign).stderr and not (scripted.folder / "other.json").exists()
+    assert scripted.sign(max_samples=16199)
+    scripted.attempt(sign, check=True)

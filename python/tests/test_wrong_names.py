@@ -36,7 +36,6 @@ def contents(folder: Path) -> dict[str, bytes]:
         "alliance admit a.request --root root",
         "alliance rotate-key --root root --nodes 1,2,3 --checkpoint audit.jsonl",
         "study sign study.toml --root root",
-        "study sign-cap charter.json --root root",
         "study sign-restore charter.json --from-version 0 --at-version 0 --root root",
     ],
 )

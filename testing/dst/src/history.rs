@@ -141,7 +141,8 @@ impl History {
     }
 
     pub fn sent(&mut self, site: &Name, message: &SiteMessage) {
-        if !self.messages.insert(Digest::of(&codec::encode(&(site, message)))) {
+        let is_of_a_round = !matches!(message, SiteMessage::Consent(_));
+        if !is_of_a_round || !self.messages.insert(Digest::of(&codec::encode(&(site, message)))) {
             return;
         }
         let round = self.round(message.round());
@@ -162,6 +163,7 @@ impl History {
             }
             SiteMessage::Keys(_)
             | SiteMessage::Withdraw(_)
+            | SiteMessage::Consent(_)
             | SiteMessage::Reply(Reply::Answer(_) | Reply::Edges(_)) => {}
         }
     }

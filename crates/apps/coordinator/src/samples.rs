@@ -178,6 +178,9 @@ fn documents() -> Samples {
         Paused { at_version, by },
         Resumed { by },
         RestoreWaived { waiver, by },
+        RevisionProposed { charter, by },
+        Approved { site, terms, weight, signature },
+        Revised { revision, terms, teams, exposed, frees_clipping },
         Invited { round, base_version, quorum, sites },
         CohortFormed { round, context, sites, holders, threshold, neighbours },
         Withdrew { round, site, cause },
@@ -273,6 +276,7 @@ fn documents() -> Samples {
     signed::<Membership>(&mut samples);
     signed::<Restoration>(&mut samples);
     signed::<RestoreWaiver>(&mut samples);
+    signed::<Consent>(&mut samples);
     signed::<wardround_protocol::Retention>(&mut samples);
     signed::<Rotation>(&mut samples);
     signed::<Upload>(&mut samples);

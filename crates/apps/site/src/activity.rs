@@ -153,7 +153,7 @@ impl<L: Link> Link for Recorded<L> {
 
     async fn send(&self, message: &SiteMessage) -> Result<(), Error> {
         let act = match message {
-            SiteMessage::Keys(_) => Act::Keys,
+            SiteMessage::Keys(_) | SiteMessage::Consent(_) => Act::Keys,
             SiteMessage::Deal(_)
             | SiteMessage::Confirm(_)
             | SiteMessage::Release(_)
@@ -162,7 +162,11 @@ impl<L: Link> Link for Recorded<L> {
             SiteMessage::Withdraw(withdrawal) => Act::Withdrew { cause: withdrawal.cause },
             SiteMessage::Reply(_) => Act::Proof,
         };
-        self.activity.note(Some(message.round()), act, codec::encode(message).len() as u64);
+        self.activity.note(
+            Some(message.round()).filter(|&round| round > 0),
+            act,
+            codec::encode(message).len() as u64,
+        );
         self.link.send(message).await
     }
 

@@ -122,7 +122,7 @@ async fn run(command: Command, output: Output) -> Result<()> {
     match command {
         Command::Init(args) => init::run(&args, output),
         Command::Dev(args) => dev::run(args, output).await,
-        Command::Approve(args) => approve::run(args, output),
+        Command::Approve(args) => approve::run(args, output).await,
         Command::Budget(args) => budget::run(args, output),
         Command::Site(args) => site::run(args).await,
         Command::Report(args) => report::run(args, output).await,

@@ -3,7 +3,7 @@
 //! The root's signature shows that the alliance agreed to a charter, but not that this hospital did, and it never
 //! expires. So a site's kit has a file `approved-NAME` for each study that the hospital has approved, which holds the
 //! digest of that study's charter. If the name ends in a number, as a run of a series does, a second line says whether
-//! it is one.
+//! it is one. Once the hospital has approved a revision, further lines list the digests of all the terms that it has approved.
 
 use std::fs;
 use std::io::ErrorKind;
@@ -22,8 +22,10 @@ pub struct Approvals {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Approval {
     pub study: Name,
-    /// The digest of the study's charter.
+    /// The digest of the study's first charter, which names the study in all its revisions.
     pub charter: Digest,
+    /// The digests of the study's charters that the hospital has approved. One that joined late may lack the first.
+    pub terms: Vec<Digest>,
     series: InSeries,
     source: Approvals,
 }
@@ -66,6 +68,7 @@ pub const MAX_RUNS: u32 = 100;
 
 const FILE_PREFIX: &str = "approved-";
 const SERIES: &str = "series ";
+const TERMS: &str = "terms ";
 const NO_SERIES: &str = "no series";
 
 impl Approvals {
@@ -76,8 +79,30 @@ impl Approvals {
     /// Approves a study that is in no series, in place of any earlier one with this name. The caller has checked the
     /// root's signature.
     pub fn add(&self, study: &Name, charter: Digest) -> Result<(), KitError> {
-        let note = if as_run(study).is_some() { format!("{NO_SERIES}\n") } else { String::new() };
-        self.folder().write(&file_name(study), &format!("{charter}\n{note}"))
+        self.add_terms(study, charter, charter, None)
+    }
+
+    /// Approves the charter with the digest `terms`, beside any others of the study whose first charter has the digest
+    /// `charter`. That study is a run of this `series`, or of none.
+    pub fn add_terms(
+        &self,
+        study: &Name,
+        charter: Digest,
+        terms: Digest,
+        series: Option<&Name>,
+    ) -> Result<(), KitError> {
+        let before = self.get(study).ok().flatten().filter(|approval| approval.charter == charter);
+        let mut approved = before.map(|approval| approval.terms).unwrap_or_default();
+        approved.extend(Some(terms).filter(|terms| !approved.contains(terms)));
+        let mut text = match series {
+            Some(series) => format!("{charter}\n{SERIES}{series}\n"),
+            None if as_run(study).is_some() => format!("{charter}\n{NO_SERIES}\n"),
+            None => format!("{charter}\n"),
+        };
+        if approved != [charter] {
+            text.extend(approved.iter().map(|terms| format!("{TERMS}{terms}\n")));
+        }
+        self.folder().write(&file_name(study), &text)
     }
 
     /// Approves these runs, and withdraws from any other run of a series with this name. It returns those.
@@ -103,7 +128,7 @@ impl Approvals {
             self.folder().remove(&file_name(other))?;
         }
         for (run, charter) in runs {
-            self.folder().write(&file_name(run), &format!("{charter}\n{SERIES}{series}\n"))?;
+            self.add_terms(run, *charter, *charter, Some(series))?;
         }
         Ok(others)
     }
@@ -152,8 +177,8 @@ impl Approvals {
 
     pub fn get(&self, study: &Name) -> Result<Option<Approval>, KitError> {
         match self.folder().read(&file_name(study), parse) {
-            Ok((charter, series)) => {
-                Ok(Some(Approval { study: study.clone(), charter, series, source: self.clone() }))
+            Ok((charter, series, terms)) => {
+                Ok(Some(Approval { study: study.clone(), charter, terms, series, source: self.clone() }))
             }
             Err(KitError::Unreadable { cause, .. }) if cause.kind() == ErrorKind::NotFound => Ok(None),
             Err(error) => Err(error),
@@ -214,6 +239,12 @@ impl Approval {
         has_ended
     }
 
+    /// The study's charters that the kit holds an approval of now.
+    pub fn terms_now(&self) -> Result<Vec<Digest>, KitError> {
+        let now = self.source.get(&self.study)?.filter(|now| now.charter == self.charter);
+        Ok(now.map(|now| now.terms).unwrap_or_default())
+    }
+
     /// Whether the kit still holds this approval. The hospital may have withdrawn or replaced it since it was read.
     pub fn still_stands(&self) -> Result<bool, KitError> {
         Ok(self.source.get(&self.study)?.is_some_and(|now| now.charter == self.charter))
@@ -230,13 +261,17 @@ fn as_run(study: &Name) -> Option<(&str, u32)> {
     Some((series, number.parse().ok().filter(|&run| run <= MAX_RUNS && !number.starts_with('0'))?))
 }
 
-fn parse(text: &str) -> Result<(Digest, InSeries), String> {
-    let (charter, note) = text.split_once('\n').unwrap_or((text, ""));
+fn parse(text: &str) -> Result<(Digest, InSeries, Vec<Digest>), String> {
+    let digest = |text: &str| text.trim().parse::<Digest>().map_err(|error| error.to_string());
+    let mut parts = text.split(&format!("\n{TERMS}")).collect::<Vec<_>>().into_iter();
+    let head = parts.next().unwrap_or_default();
+    let (charter, note) = head.split_once('\n').unwrap_or((head, ""));
     let series = match note.strip_prefix(SERIES).map(str::parse) {
         Some(Ok(series)) => InSeries::Yes(series),
         _ if note == NO_SERIES => InSeries::No,
         _ if note.is_empty() => InSeries::Unrecorded,
         _ => return Err("its second line names no series".into()),
     };
-    Ok((charter.trim().parse::<Digest>().map_err(|error| error.to_string())?, series))
+    let (charter, terms) = (digest(charter)?, parts.map(digest).collect::<Result<Vec<_>, _>>()?);
+    Ok((charter, series, if terms.is_empty() { vec![charter] } else { terms }))
 }

@@ -59,6 +59,7 @@ fn why_aborted(reason: AbortReason) -> &'static str {
         AbortReason::Recalibrate => "its encoding did not fit the updates",
         AbortReason::Garbage => "its sum did not match what the sites had committed to",
         AbortReason::RejectedByValidation => "the validation command rejected its model",
+        AbortReason::Revised => "it waited for a site that a revision has taken out of the study",
         AbortReason::SiteShutOut => "one of its sites was revoked or convicted before its sum was opened",
         AbortReason::SomeIdle => {
             "some of its sites did not change the model, and so hid none of their mates; such sites withdraw from the next"
@@ -70,7 +71,7 @@ fn why_aborted(reason: AbortReason) -> &'static str {
         AbortReason::OneSiteOutweighs => {
             "one or two sites had nearly all the weight, at least if the others that weigh most were the ones that did not \
              change the model, so its sum could have shown a site's update; if this goes on, have the root \
-             sign a lower max_samples"
+             sign a lower max_samples, by `wardround study sign --revises`"
         }
         AbortReason::SitesDisagree => {
             "the sites submitted different values of a tensor that has too few distinct values to be averaged safely; \

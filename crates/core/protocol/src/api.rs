@@ -28,6 +28,8 @@ pub mod route {
     pub const VERSIONS: &str = "/v1/versions";
     /// `GET` a `Status` for each study that the caller belongs to, in the order of their starts.
     pub const STUDIES: &str = "/v1/studies";
+    /// `GET` the `Charters` of each of the caller's studies.
+    pub const CHARTERS: &str = "/v1/charters";
     /// `GET` the `Status`.
     pub const STATUS: &str = "/v1/status";
     /// `GET` the answering node's `Health`.

@@ -104,6 +104,8 @@ pub enum AbortReason {
     SitesDisagree,
     /// Some sites did not change the model while others did, so the sum was one without them, and not over whole teams.
     SomeIdle,
+    /// The round waited for a site that a revision takes out of the study.
+    Revised,
 }
 
 /// The body of every error response, as `application/problem+json`.

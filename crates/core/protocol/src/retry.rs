@@ -11,6 +11,8 @@ use wardround_identity::{Digest, Name, Statement, Time};
 pub struct RestoreWaiver {
     /// The digest of the study's charter.
     pub study: Digest,
+    /// The latest revision that the root knows. The backup may be older, and sites never go back to an earlier one.
+    pub revision: u32,
     /// The waiver can be used only while this version is the newest.
     pub version: u64,
     /// The time at which the restored cluster formed. It names that restore, so the waiver is no good for another.
@@ -47,9 +49,13 @@ impl fmt::Display for RetryWait {
                 "The cluster was restored from a backup, and cannot know which sums of this study were opened since. \
                  It needs a waiver from the root, by `wardround study sign-waiver --after-backup {millis}`."
             ),
-            Self::FixedBound { .. } => f.write_str(
+            Self::FixedBound { sites } => write!(
+                f,
                 "An earlier sum on this model clipped a site, and the updates have since outgrown its bound. A sum under a \
-                 wider bound could show that site's update. The study goes on by itself once the trainers take smaller steps.",
+                 wider bound could show that site's update. The study goes on by itself once the trainers take smaller steps. \
+                 Or the root frees the bound, by `wardround study sign --revises CHARTER --renew-teams --expose {}` and \
+                 then `wardround study revise`. Those hospitals must approve that.",
+                Vec::from_iter(sites.iter().map(Name::as_str)).join(",")
             ),
         }
     }

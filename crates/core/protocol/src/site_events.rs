@@ -8,8 +8,8 @@ use wardround_identity::{Digest, Name, Signature, Signed, codec};
 use wardround_secagg::{ByRingIndex, Delivery, ShareKey};
 
 use crate::{
-    Charter, Cohort, Committee, Context, Endorsement, Invitation, KeptVersions, Keys, PendingQuestions,
-    Placement, Seal, SiteTimes, TrainingKept, Version,
+    Charter, CharterMark, Charters, Cohort, Committee, Context, Endorsement, Invitation, KeptVersions, Keys,
+    PendingQuestions, Placement, Seal, SiteTimes, TrainingKept, Version,
 };
 
 /// How far a site has heard of its study. Cursors only grow, so a node that lags has nothing to say rather than something old.
@@ -76,6 +76,8 @@ pub struct Poll {
     pub resting: bool,
     /// An agent that has just started knows only the charter's digest, and needs its terms to work out `weight`.
     pub wants_charter: bool,
+    /// The mark of the last [`Charters`] that the site was sent. It gets them again at once if their mark is another.
+    pub charter_mark: Option<CharterMark>,
     /// The weight that the site will give in its next dealing. With it, nobody trains for a sum that could not be opened.
     pub weight: Option<u32>,
     /// In a quick study, the site's key for the next round. The leader can then log the committee with the invitation.
@@ -121,7 +123,7 @@ pub struct SiteEvents {
     /// Empty unless the poll names a study that has not been started. Then these are the started studies that
     /// admit the site, each with the digest of its charter.
     pub other_studies: Vec<(Name, Digest)>,
-    /// The encoded [`Charter`] if the poll wants it, and otherwise empty. It plays no part in a round.
+    /// The encoded [`Charters`] if the poll wants them, and otherwise empty. It plays no part in a round.
     pub charter: Vec<u8>,
     /// The node that leads, if the study's rounds are so quick that its sites should talk to it and send their keys ahead.
     pub leader: Option<u64>,
@@ -143,9 +145,16 @@ pub enum Enclosed {
 }
 
 impl SiteEvents {
-    /// The charter in this answer, if it has the digest `study`.
+    /// The charters in this answer, if the first has the digest `study`. Nothing vouches for the others but their signatures.
+    pub fn charters_of(&self, study: Digest) -> Option<Charters> {
+        let is_that_study =
+            |it: &Charters| it.history.first().is_some_and(|first| first.body.terms_digest() == study);
+        codec::decode(&self.charter).ok().filter(is_that_study)
+    }
+
+    /// The study's first charter, if this answer has it.
     pub fn charter_of(&self, study: Digest) -> Option<Charter> {
-        codec::decode(&self.charter).ok().filter(|charter: &Charter| charter.digest() == study)
+        Some(self.charters_of(study)?.history.swap_remove(0).body)
     }
 
     /// The answer to a poll that has been held for long enough without news.

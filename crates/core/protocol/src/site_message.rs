@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use wardround_identity::Signed;
 
-use crate::{Complaint, Confirm, Deal, Keys, LockedRelease, Release, Reply, RoundId, Withdrawal};
+use crate::{Complaint, Confirm, Consent, Deal, Keys, LockedRelease, Release, Reply, RoundId, Withdrawal};
 
 /// All that a site sends in a round, other than its upload. Sending one twice is harmless.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -17,6 +17,8 @@ pub enum SiteMessage {
     Reply(Reply),
     Complain(Signed<Complaint>),
     LockedRelease(Signed<LockedRelease>),
+    /// It belongs to no round, and names round 0.
+    Consent(Signed<Consent>),
 }
 
 impl SiteMessage {
@@ -30,6 +32,7 @@ impl SiteMessage {
             Self::Complain(complaint) => complaint.body.study,
             Self::Withdraw(withdrawal) => withdrawal.study,
             Self::Reply(reply) => reply.study(),
+            Self::Consent(consent) => consent.body.study,
         };
         RoundId { study, number: self.round() }
     }
@@ -44,6 +47,7 @@ impl SiteMessage {
             Self::Complain(complaint) => complaint.body.round,
             Self::Withdraw(withdrawal) => withdrawal.round,
             Self::Reply(reply) => reply.round(),
+            Self::Consent(_) => 0,
         }
     }
 }

@@ -19,6 +19,8 @@ pub enum Standing {
     Suspended,
     /// The site owes two inquests or more a reply, and is not invited. In a study without noise, that ends after a time.
     Suspect,
+    /// The site's hospital has not approved the revision in force, and sits out until it does.
+    Unapproved,
     /// The site's membership has ended.
     Expired,
     /// The site's own signed messages prove that it broke the protocol.
@@ -38,7 +40,8 @@ impl Standing {
             | Self::BenchedForValidation
             | Self::BenchedForStrikes
             | Self::Suspended
-            | Self::Suspect => None,
+            | Self::Suspect
+            | Self::Unapproved => None,
         }
     }
 
@@ -50,7 +53,7 @@ impl Standing {
     /// Whether the ledger lets a leader invite the site. This is a safety rule. Which of these sites the leader does
     /// invite is policy.
     pub fn may_be_invited(self) -> bool {
-        self.refusal().is_none() && self != Self::Suspect
+        self.refusal().is_none() && !matches!(self, Self::Suspect | Self::Unapproved)
     }
 
     /// The same word as in JSON.
@@ -61,6 +64,7 @@ impl Standing {
             Self::BenchedForStrikes => "benched_for_strikes",
             Self::Suspended => "suspended",
             Self::Suspect => "suspect",
+            Self::Unapproved => "unapproved",
             Self::Expired => "expired",
             Self::Convicted => "convicted",
             Self::Revoked => "revoked",

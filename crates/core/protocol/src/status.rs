@@ -68,6 +68,9 @@ pub struct Status {
     pub stretch: Option<f64>,
     #[serde(default)]
     pub time_spent: TimeSpent,
+    /// Set once the study has a revision, whether or not that has taken effect.
+    #[serde(default)]
+    pub revision: Option<crate::RevisionStatus>,
     /// Set if the online sites' weights are lopsided.
     pub cap_wait: Option<CapWait>,
     /// Set if the round under way cannot go on, or the next cannot start, until offline sites return.

@@ -54,9 +54,10 @@ impl fmt::Display for CapWait {
         };
         write!(
             f,
-            "The online sites are so unequal that their sum would show the update of {heaviest}. Have the root sign the \
-             study with {cap}, or with accepted_risks = [\"dominant_site\"] to keep the true weights. The study also goes \
-             on by itself once sites that balance the heaviest are online."
+            "The online sites are so unequal that their sum would show the update of {heaviest}. Set {cap} in the study \
+             file, and have the root sign that by `wardround study sign --revises CHARTER`, for `wardround study revise`. Or \
+             revise it with accepted_risks = [\"dominant_site\"], which keeps the true weights. The study also goes on \
+             by itself once sites that balance the heaviest are online."
         )
     }
 }

@@ -71,6 +71,7 @@ fn vectors() -> BTreeMap<&'static str, String> {
         accepted_risks: Default::default(),
         local_from: None,
         members: Default::default(),
+        revision: None,
         series: None,
     });
     let study = charter.body.digest();

@@ -172,6 +172,11 @@ impl Client {
         self.retry(self.silence(), Node::sites).await
     }
 
+    /// The charters of each study that this kit belongs to. The caller checks the root's signatures.
+    pub async fn charters(&self) -> Result<Vec<wardround_protocol::Charters>, Error> {
+        self.retry(self.silence(), Node::charters).await
+    }
+
     pub async fn cluster(&self) -> Result<ClusterStatus, Error> {
         self.retry(self.silence(), Node::cluster).await
     }

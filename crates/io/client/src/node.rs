@@ -203,6 +203,10 @@ impl Node {
         self.get(route::STUDIES, &self.status_query).await
     }
 
+    pub async fn charters(&self) -> Result<Vec<wardround_protocol::Charters>, Error> {
+        self.get(route::CHARTERS, &self.about).await
+    }
+
     pub async fn status(&self) -> Result<Status, Error> {
         self.json(self.http.get(self.at(route::STATUS)).query(&self.about).query(&self.status_query)).await
     }

@@ -1,4 +1,4 @@
-//! What the operator of an *operated* seed does beside the usual: it amends, stops, goes back, backs up, archives, deletes and
+//! What the operator of an *operated* seed does beside the usual: it amends, revises, stops, goes back, backs up, archives, deletes and
 //! renews, in any order and during the storm. In half of those seeds it first restores the cluster from a backup.
 
 use std::path::Path;
@@ -12,8 +12,8 @@ use wardround_coordinator::backup::{self, Options, Snapshot};
 use wardround_identity::Membership;
 use wardround_ledger::{Backup, Study};
 use wardround_protocol::{
-    AuditQuery, Graph, Operation, Restoration, RestoreWaiver, Retention, RetryWait, Settings, Steering,
-    Version,
+    AuditQuery, Charter, Exposed, Graph, Operation, Restoration, RestoreWaiver, Retention, RetryWait,
+    Revision, Settings, Steering, Version,
 };
 
 use super::requests::{client, operate, whole};
@@ -50,7 +50,8 @@ pub async fn restore_the_cluster_and_go_back() {
         panic!("a restored study waits for its waiver")
     };
     steer(|env, study| {
-        let waiver = RestoreWaiver { study: study.digest, version: 0, after_backup: restored_at };
+        let waiver =
+            RestoreWaiver { study: study.digest, revision: 0, version: 0, after_backup: restored_at };
         Steering::WaiveRestore(env.cast.root.sign(waiver))
     })
     .await;
@@ -66,6 +67,7 @@ pub async fn act_during_the_storm() {
         sleep(Duration::from_millis(env::with(|env| env.draw(1..4_000)))).await;
         match env::with(|env| env.is_stormy().then(|| env.draw(0..9))) {
             None => break,
+            Some(0) if env::with(|env| env.log.cursor().round % 2 == 0) => revise().await,
             Some(0) => amend().await,
             Some(1) => stop_for_a_while().await,
             Some(2 | 3) => go_back().await,
@@ -108,6 +110,33 @@ async fn amend() {
         })
     })
     .await;
+}
+
+/// The new terms allow a shorter time box. Every hospital approves them at once, and its agent has yet to learn of them.
+async fn revise() {
+    steer(|env, study| {
+        let old = &study.charter.body;
+        let revision = Revision {
+            study: study.digest,
+            number: old.revision_number() + 1,
+            predecessor: old.terms_digest(),
+            settings: study.settings().clone(),
+            exposes: Exposed::NOBODY,
+            renews_teams: false,
+            began_as_v1: false,
+        };
+        let (signed_at, least_training_ms) = (env.true_time(), old.least_training_ms - 1);
+        let charter =
+            Charter { signed_at, least_training_ms, revision: Some(revision.into()), ..old.clone() };
+        env.cast.approve_revision(&charter);
+        Steering::Revise(env.cast.root.sign(charter).into())
+    })
+    .await;
+    env::with(|env| {
+        if env.log.study().is_some_and(|study| study.charter.body.revision.is_some()) {
+            env.coverage.reach("operator: a revision in force");
+        }
+    });
 }
 
 /// A late copy of the order may stop the study at any time, so `end_pauses_and_waits` is what lets it go on.

@@ -17,6 +17,7 @@ fn every_promise_holds_whatever_the_operator_does_during_a_storm() {
     for path in [
         "model: deleted",
         "operator: a backup restored",
+        "operator: a revision in force",
         "operator: amended",
         "operator: archived",
         "operator: stopped the study",

@@ -71,6 +71,7 @@ pub enum Request {
         round: u64,
         cause: WithdrawalCause,
     },
+    Consent,
     Offer(Upload),
     Upload {
         upload: Upload,
@@ -250,6 +251,7 @@ impl From<&SiteMessage> for Request {
                 ring_indices: ring_indices_of(&signed.body.shares),
                 shares: Digest::of_value("wardround sim release", &signed.body.shares),
             },
+            SiteMessage::Consent(_) => Self::Consent,
             SiteMessage::Reply(_) => Self::Answer { round },
             SiteMessage::Complain(signed) => Self::Complain { round, ring_index: signed.body.ring_index },
             SiteMessage::Withdraw(withdrawal) => Self::Withdraw { round, cause: withdrawal.cause },

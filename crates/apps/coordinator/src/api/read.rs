@@ -12,8 +12,8 @@ use wardround_identity::{Digest, Name, Role};
 use wardround_ledger::{Rejection, Round, Study};
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{
-    Absence, AbsenceCause, Health, ListedVersion, ModelQuery, Progress, Refusal, SiteStatus, Standing,
-    Status, StatusQuery, StudyQuery, Version, VersionQuery,
+    Absence, AbsenceCause, Charters, Health, ListedVersion, ModelQuery, Progress, Refusal, SiteStatus,
+    Standing, Status, StatusQuery, StudyQuery, Version, VersionQuery,
 };
 
 use super::call::Call;
@@ -139,6 +139,13 @@ pub async fn studies(State(monitor): State<Arc<Monitor>>, call: Call) -> Reply<J
     catch_up_if_asked(&call).await?;
     let own = call.own_studies().into_iter().map(|(study, _)| monitor.status_for(&member, Some(study)));
     Ok(Json(own.collect()))
+}
+
+pub async fn charters(call: Call) -> Reply<Json<Vec<Charters>>> {
+    let member = call.member(|_| true).await?;
+    call.log.barrier().await?;
+    let ledger = call.log.ledger();
+    Ok(Json(ledger.studies().of_member(&member).map(|study| study.charters_for(&member.name)).collect()))
 }
 
 pub async fn health(State(monitor): State<Arc<Monitor>>, call: Call) -> Reply<Json<Health>> {

@@ -48,6 +48,7 @@ pub struct Milestone {
     pub cursor: Cursor,
     pub finished: bool,
     disputes_raised: u64,
+    revisions: (u32, Option<wardround_identity::Time>, usize),
 }
 
 impl Signals {
@@ -160,7 +161,10 @@ impl StudySignals {
             (round.number(), round.share_files().count(), safe.count())
         };
         send_if_different(&self.share_files, study.round().map(share_files));
-        send_if_different(&self.milestones, Milestone { cursor, finished, disputes_raised });
+        send_if_different(
+            &self.milestones,
+            Milestone { cursor, finished, disputes_raised, revisions: study.revision_progress() },
+        );
         self.changes.send_replace(());
     }
 }

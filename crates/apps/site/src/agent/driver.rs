@@ -17,8 +17,8 @@ use wardround_identity::{Approval, Digest, Name, Time, codec};
 use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{
-    Charter, Cursor, KeepUp, KeptVersions, Poll, SiteEvent, SiteEvents, SiteMessage, Stage, Version,
-    Withdrawal, WithdrawalCause, Work,
+    Cursor, KeepUp, KeptVersions, Poll, SiteEvent, SiteEvents, SiteMessage, Stage, Version, Withdrawal,
+    WithdrawalCause, Work,
 };
 use wardround_trainer::Trainer;
 use zeroize::Zeroizing;
@@ -30,6 +30,7 @@ use super::kept_upload::KeptUpload;
 use super::left_out::LeftOut;
 use super::policy_filter::PolicyFilter;
 use super::receipts::{ReceiptChecker, Receipts};
+use super::revisions::Revisions;
 use super::space::Space;
 use super::spending::Spending;
 use super::stopped::Stopped;
@@ -47,8 +48,9 @@ use crate::workers::Workers;
 pub(super) struct Driver<T, L> {
     nodes: Arc<Nodes<L>>,
     approval: Approval,
-    /// The approved charter, once a node has sent it.
-    charter: Option<Charter>,
+    revisions: Revisions,
+    /// The tasks that send the hospital's consent to a revision, by its digest.
+    consents: UnderWay<Digest>,
     policy_filter: PolicyFilter,
     terms_log: TermsLog,
     left_out: LeftOut,
@@ -77,6 +79,7 @@ pub(super) struct Driver<T, L> {
 /// All that the agent keeps on disk.
 pub(super) struct Records {
     pub store: MemoryFile,
+    pub revisions: Revisions,
     pub kept_upload: KeptUpload,
     pub receipts: Receipts,
     pub evidence: Evidence,
@@ -115,14 +118,24 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         trainer: T,
         blur_secret: Zeroizing<[u8; 32]>,
     ) -> Self {
-        let Records { store, kept_upload, receipts, evidence, spending, used_models, space, earlier_folders } =
-            records;
+        let Records {
+            store,
+            revisions,
+            kept_upload,
+            receipts,
+            evidence,
+            spending,
+            used_models,
+            space,
+            earlier_folders,
+        } = records;
         let uplink = Uplink::default();
         Self {
             hold: nodes.timing.delayed_answer(),
             nodes: Arc::new(nodes),
             approval,
-            charter: None,
+            revisions,
+            consents: UnderWay::default(),
             policy_filter,
             terms_log: TermsLog::default(),
             left_out: LeftOut::default(),
@@ -189,12 +202,12 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             if let Input::SiteEvents(site_events) = &mut input {
                 let age = Duration::from_millis(site_events.round_age_ms.unwrap_or(0));
                 self.round_began = Instant::now().checked_sub(age).unwrap_or_else(Instant::now);
-                self.charter = self.charter.take().or_else(|| site_events.charter_of(self.approval.charter));
                 if let Some(kept) = site_events.kept_versions.take() {
                     self.kept_versions = kept;
                 }
                 self.check_other_studies(site_events)?;
                 self.check_approval(site_events).await?;
+                self.revisions.hear(site_events).await?;
                 self.policy_filter.filter(&site, site_events);
                 self.await_changing_samples();
                 let may_join = self.trainer_ready.is_cancelled()
@@ -231,6 +244,9 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             }
             if was_samples {
                 self.trainer_ready.cancel();
+            }
+            if (was_site_events || was_samples) && self.trainer_ready.is_cancelled() {
+                self.send_consents(&site);
             }
             if was_site_events || was_samples && !mem::replace(&mut is_polling, true) {
                 self.policy_filter.check(&site)?;
@@ -358,12 +374,13 @@ impl<T: Trainer, L: Link> Driver<T, L> {
     /// Polls after `pause`, which ends early if the trainer becomes ready. Until then a site polls as resting unless it is in
     /// a round. It would otherwise be invited to rounds that it cannot train for.
     fn poll(&mut self, site: &Site, pause: Duration) {
-        let allowed = self.charter.as_ref().filter(|charter| self.policy_filter.allows(charter));
+        let allowed = self.revisions.charter().filter(|charter| self.policy_filter.allows(charter));
         let poll = Poll {
             weight: allowed.and_then(|charter| site.weight_under(charter)),
             next_key: site.poll().next_key.filter(|_| allowed.is_some() && self.policy_filter.has_no_hours()),
-            wants_charter: self.charter.is_none(),
-            resting: self.policy_filter.is_resting(site),
+            wants_charter: self.revisions.mark().is_none(),
+            charter_mark: self.revisions.mark(),
+            resting: self.policy_filter.is_resting(site) || self.revisions.sits_out(),
             ..site.poll()
         };
         let (nodes, hold) = (self.nodes.clone(), self.hold);
@@ -390,6 +407,29 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             seen.check(site_events.cursor.round, &nodes, &evidence).await?;
             Ok(Some(Input::SiteEvents(site_events)))
         });
+    }
+
+    /// Tells the log of each revision that it lacks the site's consent to, as soon as the hospital has approved that.
+    fn send_consents(&mut self, site: &Site) {
+        let lacking = self.revisions.lacking_consent().filter(|charter| self.policy_filter.allows(charter));
+        let lacking = Vec::from_iter(lacking.map(|charter| (charter.terms_digest(), charter.clone())));
+        self.consents.end_unless(|terms| lacking.iter().any(|(lacked, _)| lacked == terms));
+        for (terms, charter) in lacking {
+            if self.consents.has(&terms) {
+                continue;
+            }
+            let (nodes, message) = (self.nodes.clone(), site.consent_to(&charter));
+            let approved = self.revisions.until_approved(charter);
+            let task = self.spawn_until(self.study_over.clone(), async move {
+                approved.await;
+                let verdict = Route::new(&nodes).insist(|link| link.send(&message)).await?;
+                verdict.unwrap_or_else(|reason| {
+                    warn!("the hospital's approval of the revision was refused: {reason}")
+                });
+                Ok(None)
+            });
+            self.consents.note(terms, task);
+        }
     }
 
     fn send(&mut self, message: SiteMessage) {

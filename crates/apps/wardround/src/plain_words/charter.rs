@@ -43,6 +43,7 @@ pub fn describe(charter: &Charter) -> String {
         disclosure,
         accepted_risks,
         local_from,
+        revision: _,
         read_from: _,
     } = charter;
     let risks = String::from_iter(
@@ -124,7 +125,7 @@ pub fn describe(charter: &Charter) -> String {
         "The study {name}, signed by the alliance's root at {signed_at}.\n\
          Its charter has the digest {digest}.\n\
          \n\
-         {series}{members}\n\
+         {series}{members}{revision}\n\
          \n\
          Privacy\n\
          {protection}{risks}\n\
@@ -144,7 +145,8 @@ pub fn describe(charter: &Charter) -> String {
          \n\
          How far one hospital may move the model\n\
          {movement}",
-        digest = charter.digest(),
+        digest = charter.terms_digest(),
+        revision = super::revision::describe(charter),
         choosing = choosing::describe(charter),
         sums = sums::describe(charter),
         tensors = describe_tensors(tensors, *fixed_part)

@@ -3,6 +3,7 @@
 pub mod charter;
 pub mod choosing;
 pub mod privacy;
+mod revision;
 mod sums;
 pub mod teams;
 pub mod weight_cap;

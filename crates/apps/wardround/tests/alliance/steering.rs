@@ -39,7 +39,7 @@ async fn a_study_is_amended_restored_stopped_and_followed_by_another() {
         );
     }
 
-    cluster.run("study stop --kit operator").await;
+    cluster.run("study stop --now --kit operator").await;
     for agent in agents {
         timeout(GIVE_UP, agent).await.unwrap().unwrap().unwrap();
     }

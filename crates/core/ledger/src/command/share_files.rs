@@ -204,7 +204,8 @@ impl CohortShares {
             SiteMessage::Keys(_)
             | SiteMessage::Deal(_)
             | SiteMessage::Withdraw(_)
-            | SiteMessage::Reply(_) => None,
+            | SiteMessage::Reply(_)
+            | SiteMessage::Consent(_) => None,
         };
         check.unwrap_or_default()
     }

@@ -75,6 +75,22 @@ impl OpenedSums {
         self.eras[self.newest()].clipping.map_or(learned, |earlier| learned.retracing(earlier))
     }
 
+    /// Whether an earlier sum on the newest version decides how the next is clipped.
+    pub fn fixes_clipping(&self) -> bool {
+        self.eras[self.newest()].clipping.is_some()
+    }
+
+    /// The root has named all sites of the sums on the newest version, and they have agreed to another clipping.
+    pub fn free_clipping(&mut self) {
+        self.newest_era().clipping = None;
+    }
+
+    /// The charter has other limits, in whose terms no earlier clipping means anything.
+    pub fn forget_all_clipping(&mut self) {
+        self.eras.tail_mut(0).for_each(|era| era.clipping = None);
+        self.last_learned = Clipping::default();
+    }
+
     /// A round that was not saved had updates to the newest version.
     pub fn note_trained_on(&mut self) {
         self.newest_era().was_trained_on = true;

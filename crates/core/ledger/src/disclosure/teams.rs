@@ -35,6 +35,11 @@ impl TeamRecord {
         Ok(first.iter().cloned().collect())
     }
 
+    /// Takes the teams that a revision has mended. What was learnt of idle sites was about the old ones.
+    pub fn mend(&mut self, teams: Teams) {
+        (self.teams, self.inherited, self.idleness) = (teams, None, Idleness::default());
+    }
+
     pub fn add(&mut self, teams: Vec<Team>, audit: &mut Audit) {
         let (from_study, earlier) = self.inherited.take().unzip();
         self.teams = match earlier {

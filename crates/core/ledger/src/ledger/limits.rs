@@ -98,6 +98,10 @@ fn check_operation(operation: &Operation) -> Result<(), String> {
             ))
         }
         Operation::Steer { act: Steering::Retain(rule), .. } => rule.body.check(),
+        Operation::Steer { act: Steering::Revise(charter), .. } => {
+            let mut revision = charter.body.revision.iter();
+            revision.try_for_each(|it| it.settings.check_ranges()).map_err(|error| error.to_string())
+        }
         Operation::Steer { act: Steering::Amend(settings), .. } => {
             settings.check_ranges().map_err(|error| error.to_string())
         }

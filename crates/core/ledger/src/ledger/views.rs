@@ -29,7 +29,11 @@ impl Ledger {
 
     /// Whether the message is worth an entry. It is not if it comes too late, or if the log has it already.
     pub fn screen(&self, sender: &Name, message: &SiteMessage) -> Result<bool, Refusal> {
-        self.study_of(message.round_id().study)?.rounds().screen(sender, message)
+        let study = self.study_of(message.round_id().study)?;
+        match message {
+            SiteMessage::Consent(consent) => Ok(study.wants_consent(sender, &consent.body)),
+            _ => study.rounds().screen(sender, message),
+        }
     }
 
     /// Judges bytes that come without an offer. It says why no offer for that round could succeed, if none could.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::Name;
-use wardround_protocol::InvalidStudy;
+use wardround_protocol::{BadRevision, InvalidStudy};
 
 /// Why an operator's act makes no sense. Unlike a refusal, it is no judgement of the caller.
 #[derive(Clone, Debug, PartialEq, thiserror::Error, Serialize, Deserialize)]
@@ -33,7 +33,7 @@ pub enum Rejection {
     LocalTensors(String),
     #[error(
         "the study has finished; to have it go on, amend it with a file that changes some setting and leaves it \
-         rounds to do, or else sign and start another"
+         rounds to do, or revise it with more rounds"
     )]
     Finished,
     #[error("version {0} is not one of this study's; choose one that is")]
@@ -69,6 +69,21 @@ pub enum Rejection {
     StaleWaiver { newest: u64 },
     #[error("the waiver is for another restore from a backup; `wardround status` says what to have signed")]
     WaiverForAnotherRestore,
+    #[error(transparent)]
+    BadRevision(BadRevision),
+    #[error("the study has been given a revision that the root signed later; have this one signed again")]
+    OlderRevision,
+    #[error("the study cannot take that revision, because {0}")]
+    UnsafeRevision(String),
+    #[error(
+        "that is a revision; start the study with its first charter, and then run `wardround study revise`"
+    )]
+    NotAFirstCharter,
+    #[error(
+        "the backup is older than revision {0}, and sites never go back to an earlier charter; first give that revision to \
+         `wardround study revise` again"
+    )]
+    RevisionComesFirst(u32),
     #[error("an operator cannot revoke its own kit; use another operator's")]
     OwnKit,
     #[error("no site is called {0}; find its name with `wardround roster list`")]

@@ -67,6 +67,6 @@ pub fn may_pass_through_aggregator(message: &SiteMessage, shares: &ShareCheck, k
         SiteMessage::Deal(_) => matches!(shares, ShareCheck::Stored { .. }) && is_signed_by(message, key),
         SiteMessage::Complain(complaint) => complaint.verify(&key).is_ok(),
         // A withdrawal passes only with a signature beside it.
-        SiteMessage::Withdraw(_) | SiteMessage::Reply(_) => false,
+        SiteMessage::Withdraw(_) | SiteMessage::Reply(_) | SiteMessage::Consent(_) => false,
     }
 }

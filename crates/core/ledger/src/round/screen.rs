@@ -40,7 +40,7 @@ impl Round {
                 of_length(&release.body.shares, releasing.sealed.seal.uploads.len())?;
                 return Ok(releasing.key_for(holder_index()?).is_some());
             }
-            (SiteMessage::Reply(_), _) => Stage::Ended,
+            (SiteMessage::Reply(_) | SiteMessage::Consent(_), _) => Stage::Ended,
             (SiteMessage::Complain(complaint), Phase::Upload(_) | Phase::Confirm(_) | Phase::Unmask(_)) => {
                 return Ok(!self.has_upheld(complaint.body.ring_index, holder_index()?));
             }

@@ -34,7 +34,7 @@ impl SchedulerContext<'_> {
         !intake.accepted.is_empty()
             && round.batches().all(|(batch, _)| self.liveness.held.contains(batch))
             && (has_waited(1)
-                && (has_waited(1 << overruns.min(MOST_DOUBLINGS)) || self.could_go_on_without(late))
+                && (has_waited(1 << overruns.min(MOST_DOUBLINGS)) || self.could_go_on_after(round, late))
                 || self.is_past_its_limit(round, intake, late))
     }
 
@@ -61,8 +61,7 @@ impl SchedulerContext<'_> {
             && self.alarm.has_reached(self.pace.watched_for(), limit.saturating_add(self.pace.outages()))
             && self.has_been_quiet_for(self.pace.busy_for())
             && if has_quorum {
-                is_first_chance
-                    || self.could_go_on_without(late) && !round.needs_lower_cap(round.accepted_weights())
+                is_first_chance || self.could_go_on_after(round, late)
             } else {
                 self.could_replace(late, |site| intake.accepted.contains_key(site))
             }
@@ -90,6 +89,12 @@ impl SchedulerContext<'_> {
     /// Whether other online sites, which have let no round on this version down, could make a new round.
     pub(super) fn could_go_on_without(&self, late: &[&Name]) -> bool {
         self.could_replace(late, |_| false)
+    }
+
+    /// The same, unless this round lacks only their weight. The others would be as lopsided in a new one.
+    fn could_go_on_after(&self, round: &Round, late: &[&Name]) -> bool {
+        let is_lopsided = round.has_quorum_of_uploads() && round.needs_lower_cap(round.accepted_weights());
+        !is_lopsided && self.could_go_on_without(late)
     }
 
     /// The same, if the earlier misses of some sites are forgiven.

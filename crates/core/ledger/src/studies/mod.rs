@@ -65,7 +65,7 @@ impl Studies {
 
     /// The studies that this member belongs to.
     pub fn of_member<'a>(&'a self, member: &Membership) -> impl DoubleEndedIterator<Item = &'a Study> {
-        self.iter().filter(|study| study.charter.body.members.include(member))
+        self.iter().filter(|study| study.admits(member))
     }
 
     /// The studies whose models are in demand: those that are unfinished, and the one that was started last.

@@ -45,6 +45,11 @@ impl Calibration {
         self.training_forecast = None;
     }
 
+    /// Lets the bound on outliers be learned again, although a sum on this model has clipped a site.
+    pub fn free_bound(&mut self) {
+        self.forecast.plan.clipping.is_fixed = false;
+    }
+
     /// Keeps only the clipping. The rest takes up to 58 bytes for each tensor, and a round can learn it again.
     pub fn forget_sizes(&mut self) {
         for forecast in [&mut self.forecast].into_iter().chain(&mut self.training_forecast) {

@@ -122,6 +122,11 @@ impl Course {
     pub fn amend(&mut self, settings: Settings, by: &Name, audit: &mut Audit) {
         audit.record(Event::Amended { settings: settings.clone(), by: by.clone() });
         self.reopen();
+        self.take_settings(settings);
+    }
+
+    /// Takes settings for the next round, in place of any others that wait.
+    pub fn take_settings(&mut self, settings: Settings) {
         if settings.target != self.settings.target {
             self.target_reached_by = None;
         }

@@ -16,6 +16,15 @@ impl Study {
             Steering::Amend(settings) if self.newest().number < self.last_version_with(settings) => {
                 self.newest()
             }
+            Steering::Revise(charter)
+                if charter
+                    .body
+                    .revision
+                    .as_ref()
+                    .is_some_and(|it| self.newest().step() < it.settings.rounds) =>
+            {
+                self.newest()
+            }
             Steering::Restore(restoration) => self.version(restoration.body.from_version)?,
             _ => return None,
         };
@@ -47,6 +56,7 @@ impl Study {
             Steering::KeepOnNodes { version } => self.versions.keep_on_nodes(version, by, shared.audit)?,
             Steering::Stop => self.stop(by, shared),
             Steering::StopAfterRound => self.stop_after_round(by, shared),
+            Steering::Revise(charter) => self.propose(*charter, by, shared)?,
             Steering::WaiveRestore(waiver) => self.waive_restore(waiver, by, shared)?,
             Steering::Retain(rule) => {
                 if !rule.verify(root).is_ok_and(|rule| rule.study == self.digest) {
@@ -154,12 +164,16 @@ impl Study {
         if waiver.after_backup != restored_at {
             return Err(Rejection::WaiverForAnotherRestore);
         }
+        if waiver.revision > self.latest_revision() {
+            return Err(Rejection::RevisionComesFirst(waiver.revision));
+        }
         if self.newest().step() >= LAST_STEP_AFTER_A_RESTORE {
             return Err(Rejection::BeyondLimits(format!(
                 "a restored study ends at step {LAST_STEP_AFTER_A_RESTORE}, and this one has got that far; stop it, and \
                  start another from its newest model"
             )));
         }
+        self.revisions.least = waiver.revision;
         self.opened_sums.note_restore_waived();
         audit.record(Event::RestoreWaived { waiver: signed, by: by.clone() });
         self.skip_lost_numbers(restored_at, audit);

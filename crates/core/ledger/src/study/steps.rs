@@ -26,6 +26,9 @@ impl Study {
         shared: &mut Shared,
     ) -> Result<Outcome, Refusal> {
         let site = shared.roster.authorize(sender, shared.audit.at)?.membership.clone();
+        if let SiteMessage::Consent(consent) = message {
+            return self.take_consent(&site.body, consent, shared.audit);
+        }
         if matches!(&shares, ShareCheck::Stored { storing_nodes, .. } if !shared.nodes.outlast_minority(storing_nodes))
         {
             return Ok(Outcome::NotKept);
@@ -58,6 +61,7 @@ impl Study {
     /// wait any longer, and its decision would cost another commit.
     /// A closed round is sealed once its batches are stored.
     pub(crate) fn take_due_steps(&mut self, shared: &mut Shared) {
+        self.revise_if_due(shared);
         if let Some(step) = self.round().and_then(Round::step_after_all_answers) {
             self.decide_in_round(self.rounds.last(), step, shared);
         }
@@ -137,7 +141,8 @@ impl Study {
         }
         // A study that stops still repeats a round for a better encoding, or no other study could take up its last model.
         let repeats = self.rounds.attempts().calls_for_a_repeat() && self.wants_round();
-        if self.course.is_stopping() && !repeats || self.has_ended_training() && !self.is_scoring() {
+        let has_ended = self.has_ended_training() && !self.is_scoring() && !self.awaits_more_rounds();
+        if self.course.is_stopping() && !repeats || has_ended {
             self.course.finish(self.newest(), audit);
         }
     }
@@ -369,6 +374,7 @@ impl Study {
     /// What follows every round, saved or aborted.
     fn after_round(&mut self, shared: &mut Shared) -> Outcome {
         self.settle_inquests(shared);
+        self.revise_if_due(shared);
         shared.audit.checkpoint(shared.authority);
         Outcome::Done
     }

@@ -28,6 +28,7 @@ impl Study {
             suspicions: Suspicions::import(&old),
             opened_sums: old.opened_sums.into(),
             teams: Default::default(),
+            revisions: Default::default(),
             digest: old.charter.body.digest(),
             charter: old.charter,
         };

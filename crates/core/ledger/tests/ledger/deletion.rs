@@ -211,7 +211,7 @@ fn no_waiver_gives_a_deleted_study_a_version() {
     retain(&mut rig, |it| (it.finished_at, it.last) = (Some(0), 0));
     let backup = Backup::of(&rig.ledger);
     restore(&mut rig, &backup);
-    let waiver = RestoreWaiver { study: rig.study(), version: 0, after_backup: rig.now };
+    let waiver = RestoreWaiver { study: rig.study(), revision: 0, version: 0, after_backup: rig.now };
     assert_eq!(rig.steer(Steering::WaiveRestore(root().sign(waiver))), Outcome::Done);
     assert_eq!(rig.version(), 0);
     assert_eq!(kept(&rig), [0; 0]);

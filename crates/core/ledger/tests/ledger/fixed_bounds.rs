@@ -57,7 +57,7 @@ fn a_fixed_bound_survives_a_restore() {
 }
 
 #[test]
-fn status_names_the_bound_once_no_group_has_helped_against_updates_that_have_all_grown() {
+fn a_revision_frees_the_bound_once_no_group_has_helped_against_updates_that_have_all_grown() {
     for (sites, quorum, rounds) in [(4, 4, 2), (5, 4, 4), (12, 8, 5)] {
         let mut rig = after_a_lost_sum_that_clipped_the_outlier(sites, quorum);
         rig.update = 0.5;
@@ -69,6 +69,9 @@ fn status_names_the_bound_once_no_group_has_helped_against_updates_that_have_all
             wait(&rig, 0..sites as u32),
             Some(RetryWait::FixedBound { sites: (0..sites).map(name).collect() })
         );
+        rig.revise(&vec![10; sites], |_, revision| revision.renews_teams = true);
+        assert!((0..3).any(|_| matches!(retry(&mut rig, sites).1, Decision::Save(_))));
+        assert_eq!(flaw_in_the_log(&mut rig), None);
     }
 }
 

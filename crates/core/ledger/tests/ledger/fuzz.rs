@@ -108,6 +108,7 @@ fn signed_again(mut command: Command) -> Command {
             SiteMessage::LockedRelease(release) => sign(release, &key_of(sender)),
             SiteMessage::Release(release) => sign(release, &key_of(sender)),
             SiteMessage::Complain(complaint) => sign(complaint, &key_of(sender)),
+            SiteMessage::Consent(consent) => sign(consent, &key_of(sender)),
             SiteMessage::Withdraw(_) => {}
         },
         _ => {}

@@ -225,6 +225,7 @@ fn what_the_root_signed_for_one_study_is_rejected_in_another() {
     let restoration = rig.restoration(0);
     let waiver = root().sign(wardround_protocol::RestoreWaiver {
         study: rig.study(),
+        revision: 0,
         version: 0,
         after_backup: rig.now,
     });

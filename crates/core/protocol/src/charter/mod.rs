@@ -5,6 +5,7 @@
 mod best;
 mod encoding;
 mod old;
+mod revision;
 mod round_limits;
 mod shown_sites;
 pub(crate) mod sums;
@@ -25,6 +26,7 @@ use wardround_privacy::{BadPrivacy, Privacy};
 
 pub use self::best::{BadBest, Best, BestRule, Mode, Patience};
 pub use self::old::{CharterV1, CharterV2, OldCharter};
+pub use self::revision::{Exposed, MAX_REVISIONS, Revision};
 pub use self::round_limits::RoundLimits;
 pub use self::shown_sites::{BadShownSites, MetricSlot};
 use crate::{FirstModel, Hyperparameters, Members, ModelUse, Risk, Series};
@@ -92,6 +94,8 @@ pub struct Charter {
     pub accepted_risks: BTreeSet<Risk>,
     /// Which local tensors the sites begin with. It is `None` in a charter of an earlier release.
     pub local_from: Option<crate::LocalFrom>,
+    /// Set if this charter takes the place of an earlier one of its study.
+    pub revision: Option<Box<Revision>>,
     /// The charter of an earlier release that these terms were read from. Ask [`Self::as_old`], which also checks that
     /// no term has been changed since.
     #[serde(skip)]
@@ -113,14 +117,15 @@ impl Charter {
         self.read_from.as_deref().filter(|old| old.terms() == *self)
     }
 
-    /// Whether release 0.2.0 or 0.3.0 signed the charter that these terms were read from.
+    /// Whether release 0.2.0 or 0.3.0 signed the study's first charter.
     pub fn is_v1(&self) -> bool {
         matches!(self.read_from.as_deref(), Some(OldCharter::V1(_)))
+            || self.revision.as_ref().is_some_and(|revision| revision.began_as_v1)
     }
 
-    /// The charter of another run of the same series, if the series has that run.
+    /// The charter of another run of the same series, if the series has that run. A revision is for one run alone.
     pub fn of_run(&self, run: u32) -> Option<Self> {
-        let series = self.series.as_ref()?;
+        let series = self.series.as_ref().filter(|_| self.revision.is_none())?;
         let model @ FirstModel { hash: first_model, fixed_part } =
             *series.first_models.get(usize::try_from(run.checked_sub(1)?).ok()?)?;
         let name = Series::name_of_run(&series.name, run)?;
@@ -137,8 +142,13 @@ impl Charter {
         self.of_run(1).filter(|_| is_true_run)
     }
 
-    /// Names the study in everything that sites sign.
+    /// Names the study in everything that sites sign. It is the digest of the study's first charter, in every revision too.
     pub fn digest(&self) -> Digest {
+        self.revision.as_ref().map_or_else(|| self.terms_digest(), |revision| revision.study)
+    }
+
+    /// Names these very terms, which is what a hospital approves.
+    pub fn terms_digest(&self) -> Digest {
         self.as_old().map_or_else(|| Digest::of_value("wardround study v3", self), OldCharter::digest)
     }
 
@@ -209,7 +219,7 @@ impl Charter {
 
 /// Every charter that this signature covers: one for each run of a series, or else this one alone.
 pub fn runs_of(signed: &Signed<Charter>) -> Vec<Signed<Charter>> {
-    if signed.body.series.is_none() {
+    if signed.body.series.is_none() || signed.body.revision.is_some() {
         return vec![signed.clone()];
     }
     let runs = (1..).map_while(|run| signed.body.of_run(run));

@@ -48,6 +48,7 @@ impl StudyFile {
             least_quorum: _,
             // The file has no keys for these.
             signed_at: _,
+            revision: _,
             read_from: _,
         } = signed;
         let has_other_least_training =

@@ -58,6 +58,7 @@ fn kinds(effects: &[Effect]) -> Vec<&'static str> {
         Effect::Send(SiteMessage::Reply(_)) | Effect::Reply(_) => "reply",
         Effect::CannotAnswer { .. } => "cannot answer",
         Effect::Send(SiteMessage::Complain(_)) => "complain",
+        Effect::Send(SiteMessage::Consent(_)) => "consent",
         Effect::Train(_) => "train",
         Effect::KeepUp(_) => "keep up",
         Effect::DrawNoise(_) => "draw noise",

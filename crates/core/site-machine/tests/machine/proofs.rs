@@ -1,7 +1,9 @@
 //! An upload's proof and trailer, and the noise that a dealing pledges.
 
 use bytes::Bytes;
+use wardround_identity::Signed;
 use wardround_identity::codec;
+use wardround_protocol::{Charter, Charters};
 use wardround_protocol::{Cursor, SiteEvent, SiteEvents, Stage, WithdrawalCause};
 use wardround_site_machine::{Effect, Input};
 
@@ -147,14 +149,21 @@ fn noise_that_is_too_late_for_the_cohort_is_not_pledged() {
 #[test]
 fn a_site_draws_its_noise_as_soon_as_it_has_the_approved_charter() {
     let mut play = Play::private(8.0, 10);
-    let mut charter = play.invitation.charter.body.clone();
-    let mut tell = |charter: &_| {
-        let events = SiteEvents { charter: codec::encode(charter), ..SiteEvents::nothing(Cursor::default()) };
+    let mut charter = play.invitation.charter.clone();
+    let mut tell = |charter: &Signed<Charter>| {
+        let charters = Charters {
+            history: vec![charter.clone()],
+            proposed: None,
+            mark: Default::default(),
+            finished: false,
+        };
+        let events =
+            SiteEvents { charter: codec::encode(&charters), ..SiteEvents::nothing(Cursor::default()) };
         kinds(&play.step_only(0, Input::SiteEvents(events)))
     };
-    charter.max_rounds += 1;
+    charter.body.max_rounds += 1;
     assert_eq!(tell(&charter), NOTHING);
-    charter.max_rounds -= 1;
+    charter.body.max_rounds -= 1;
     assert_eq!(tell(&charter), ["draw noise"]);
     assert_eq!(tell(&charter), NOTHING);
 }

@@ -120,6 +120,7 @@ impl Play {
             local_from: None,
             accepted_risks: [wardround_protocol::Risk::ChangingSites].into(),
             members: Default::default(),
+            revision: None,
             series: None,
         });
         let trainer_settings = charter.body.hyperparameters.trainer_settings.clone();
@@ -475,7 +476,10 @@ impl Sent {
                 self.record(site, SiteMessage::Release(report_seeds));
             }
             SiteMessage::Release(release) => drop(self.releases.insert((site, release.body.secret), release)),
-            SiteMessage::Withdraw(_) | SiteMessage::Reply(_) | SiteMessage::LockedRelease(_) => {}
+            SiteMessage::Withdraw(_)
+            | SiteMessage::Reply(_)
+            | SiteMessage::LockedRelease(_)
+            | SiteMessage::Consent(_) => {}
             SiteMessage::Complain(complaint) => self.complaints.push(complaint),
         }
     }

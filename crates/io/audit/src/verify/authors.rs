@@ -241,6 +241,9 @@ impl Authors {
             Event::DeletionAllowed { rule, by } => {
                 (by, self.spend_on(by, steer(Steering::Retain(rule.clone()))))
             }
+            Event::RevisionProposed { charter, by } => {
+                (by, self.spend_on(by, steer(Steering::Revise(charter.clone()))))
+            }
             Event::RestoreWaived { waiver, by } => {
                 (by, self.spend_on(by, steer(Steering::WaiveRestore(waiver.clone()))))
             }
@@ -263,6 +266,8 @@ impl Authors {
             }
             Event::Aborted { .. }
             | Event::Convicted { .. }
+            | Event::Approved { .. }
+            | Event::Revised { .. }
             | Event::Invited { .. }
             | Event::TeamsFormed { .. }
             | Event::Deleted { .. }

@@ -45,6 +45,12 @@ impl Eras {
         before.is_none() || before == clip_norm
     }
 
+    /// A revision lets the next sum be clipped otherwise. If it has other limits, so may any that is repeated later.
+    pub fn free_clipping(&mut self, has_other_limits: bool) {
+        let freed = self.eras.iter_mut().filter(|(era, _)| has_other_limits || **era == self.newest);
+        freed.for_each(|(_, era)| era.clip_norm = None);
+    }
+
     /// This version is a copy of that one, which the caller has checked to be one of the study's.
     pub fn copy(&mut self, version: u64, from_version: u64) {
         self.enter(self.lineage.get(&from_version).copied().unwrap_or(0), version);

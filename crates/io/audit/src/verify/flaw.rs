@@ -126,6 +126,12 @@ pub enum Flaw {
     // The study and its versions.
     #[error("the root did not sign this charter")]
     ForgedCharter,
+    #[error("the study may not take this revision: {0}")]
+    BadRevision(String),
+    #[error("{0} did not sign this approval, or it is for no revision that needs one")]
+    ForgedConsent(Name),
+    #[error("{0} had not approved the revision")]
+    Unapproved(Name),
     #[error("a study called {0} was started before, so this charter may have been used already")]
     NameReused(Name),
     #[error("the line does not name the study that it is about, or names one although it is about none")]

@@ -52,6 +52,11 @@ impl Roster {
         ensure(!self.convicted.contains(site), Flaw::StillConvicted(site.clone()))
     }
 
+    pub fn is_in_good_standing(&self, site: &Name, at: Time) -> bool {
+        let is_valid = |it: &Membership| !self.retired.contains_key(&it.key) && at <= it.not_after;
+        self.sites.get(site).is_some_and(is_valid) && !self.convicted.contains(site)
+    }
+
     /// Checks that the upload is signed by a site in good standing.
     pub fn authorize(&self, upload: &Signed<Upload>, at: Time) -> Result<(), Flaw> {
         let site = &upload.body.site;

@@ -153,6 +153,7 @@ impl Round {
             | AbortReason::BatchLost
             | AbortReason::SharesLost
             | AbortReason::SiteShutOut
+            | AbortReason::Revised
             | AbortReason::Operator => Ok(()),
         }
     }

@@ -9,13 +9,14 @@ use wardround_model::Vote;
 use wardround_plan::RepeatCause;
 use wardround_protocol::numbering::{step_of, version_after_restore};
 use wardround_protocol::{
-    AbortReason, Charter, Conviction, Event, Line, Patience, PrivacySpent, Restoration, RestoreWaiver,
-    Retention, Settings, Upload,
+    AbortReason, Charter, Consent, Conviction, Event, Line, Patience, PrivacySpent, Restoration,
+    RestoreWaiver, Retention, Settings, Upload,
 };
 
 use super::eras::Eras;
 use super::flaw::{Flaw, ensure};
 use super::inquests::Inquests;
+use super::revisions::{Revisions, mended};
 use super::roster::Roster;
 use super::round::Round;
 use super::teams::TeamRecord;
@@ -39,7 +40,7 @@ pub struct Tally {
 pub(super) struct Study {
     charter: Charter,
     digest: Digest,
-    /// The settings with which the study began.
+    /// The settings with which the study began, or with which its latest revision did.
     first_settings: Settings,
     /// Set while the study is running.
     quorum: Option<u32>,
@@ -69,6 +70,7 @@ pub(super) struct Study {
     pub inquests: Inquests,
     pub teams: TeamRecord,
     eras: Eras,
+    revisions: Revisions,
     /// When the cluster was restored from a backup, if the root has not yet let the study go on.
     pub restored_at: Option<Time>,
 }
@@ -104,6 +106,7 @@ impl Study {
             inquests: Inquests::default(),
             teams: TeamRecord::default(),
             eras: Eras::default(),
+            revisions: Revisions::default(),
             restored_at: None,
         }
     }
@@ -194,6 +197,33 @@ impl Study {
             }
             Event::Deleted { from, before } => {
                 ensure(self.may_delete(from, before), Flaw::UnsignedDeletion)?;
+            }
+            Event::RevisionProposed { charter, .. } => {
+                self.revisions.propose(&charter, &self.charter, root_key)?;
+                if self.quorum.replace(self.last_quorum).is_none() {
+                    self.patience = Patience::default();
+                }
+            }
+            Event::Approved { site, terms, weight, signature } => {
+                let consent = Signed { body: Consent { study: self.digest, terms, site, weight }, signature };
+                self.revisions.approve(consent, &self.charter, roster)?
+            }
+            Event::Revised { terms, teams, exposed, frees_clipping, .. } => {
+                self.between_rounds(self.newest().0)?;
+                let is_shut_out = |site: &Name| !roster.is_in_good_standing(site, line.at);
+                let charter = self.revisions.adopt(terms, &exposed, &self.charter, is_shut_out)?;
+                let inherited = teams.is_some().then(|| std::mem::take(&mut self.teams.inherited));
+                let inherited = inherited.filter(|it| it.len() == 1).and_then(|it| it.into_values().next());
+                let old =
+                    inherited.as_ref().filter(|_| self.charter.has_teams()).unwrap_or(&self.teams.teams);
+                self.teams.teams = mended(old, teams, &exposed, &charter)?;
+                if frees_clipping {
+                    self.eras.free_clipping(charter.limits != self.charter.limits);
+                }
+                let settings =
+                    charter.revision.as_ref().map_or(&self.first_settings, |it| &it.settings).clone();
+                (self.quorum, self.last_quorum) = (Some(settings.quorum), settings.quorum);
+                (self.first_settings, self.charter) = (settings, charter);
             }
             Event::RestoreWaived { waiver, .. } => self.waive(&waiver, root_key)?,
             Event::Saved { round, version, hash, parent, sites, clip_norm, epsilon_spent, .. } => {
@@ -373,6 +403,7 @@ impl Study {
             return Err(Flaw::NotInStudy(outsider.clone()));
         }
         sites.iter().try_for_each(|site| roster.is_innocent(site))?;
+        sites.iter().try_for_each(|site| self.revisions.check_approved(site))?;
         self.inquests.just_spoiled = None;
         self.rounds.insert(round, seq);
         self.open = Some(Round::new(round, quorum, sites));
@@ -463,6 +494,7 @@ impl TryFrom<old::Study> for Study {
             inquests: old.inquests.into(),
             restored_at: old.retries.restored_at,
             eras: old.retries.into(),
+            revisions: Revisions::default(),
         })
     }
 }

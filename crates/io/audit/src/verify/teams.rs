@@ -19,12 +19,11 @@ pub(super) struct TeamRecord {
 impl TeamRecord {
     pub fn add(&mut self, new: Vec<Team>, from_study: Option<Name>, charter: &Charter) -> Result<(), Flaw> {
         let rule = charter.team_rule().ok_or(Flaw::UnsoundTeams("the study has teams of one".into()))?;
-        self.teams = self.teams.with(new);
-        rule.check(&self.teams).map_err(|unfit| Flaw::UnsoundTeams(unfit.to_string()))?;
-        if let Some(site) = self.teams.sites().find(|it| self.teams.weight_of(it) > Some(charter.max_weight))
-        {
+        if let Some((site, _)) = new.iter().flat_map(|team| &team.0).find(|it| *it.1 > charter.max_weight) {
             return Err(Flaw::UnsoundTeams(format!("{site} weighs more than max_samples")));
         }
+        self.teams = self.teams.with(new);
+        rule.check(&self.teams).map_err(|unfit| Flaw::UnsoundTeams(unfit.to_string()))?;
         let inherited = std::mem::take(&mut self.inherited);
         let keeps = |earlier: &Teams| {
             rule.revise(earlier, &self.teams).is_ok_and(|mended| mended.exposed.is_empty())

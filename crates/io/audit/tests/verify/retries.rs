@@ -24,7 +24,7 @@ pub fn retry(opened: &str, between: impl FnOnce(&Story) -> Vec<Event>) -> Story 
 }
 
 fn waiver(after_backup: Time) -> RestoreWaiver {
-    RestoreWaiver { study: charter().digest(), version: 1, after_backup }
+    RestoreWaiver { study: charter().digest(), revision: 0, version: 1, after_backup }
 }
 
 fn allowed(story: &Story, waiver: RestoreWaiver) -> Event {

@@ -91,8 +91,14 @@ impl<L: Link> Nodes<L> {
         if last_poll.resting {
             return false;
         }
-        let poll =
-            Poll { after: Cursor::default(), hold_ms: 0, next_key: None, wants_charter: false, ..last_poll };
+        let poll = Poll {
+            after: Cursor::default(),
+            hold_ms: 0,
+            next_key: None,
+            wants_charter: false,
+            charter_mark: None,
+            ..last_poll
+        };
         let Some(mut news) = self.ask_replicas(poll).await else { return false };
         // The aggregator may have hidden that the site is online. A study that needs it then invites it during this poll.
         if news.events.is_empty() && !news.finished {

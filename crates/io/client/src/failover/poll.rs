@@ -246,6 +246,7 @@ fn probe_after(poll: Poll, site_events: &SiteEvents) -> Poll {
         after: poll.after.max(site_events.cursor),
         pending_questions,
         wants_charter: false,
+        charter_mark: None,
         ..poll
     }
 }

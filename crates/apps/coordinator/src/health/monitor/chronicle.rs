@@ -106,6 +106,10 @@ fn tell(Line { seq, at, study: name, event, .. }: Line, began: &mut BTreeMap<Nam
         Event::VersionsLost { after, version } => {
             info!(seq, study, after, version, "went on above the versions that the backup lacks")
         }
+        Event::Revised { revision, .. } => {
+            info!(seq, study, revision, "went on under a revision");
+            tallies.restart_wait(study)
+        }
         Event::TargetReached { version } => info!(seq, study, version, "a version has reached the target"),
         Event::Scored { round, version, .. } => info!(seq, study, round, version, "scored the last version"),
         Event::Voted { version, result, .. } => info!(seq, study, version, ?result, "the sites have voted"),
@@ -116,6 +120,8 @@ fn tell(Line { seq, at, study: name, event, .. }: Line, began: &mut BTreeMap<Nam
         }
         // These are in the audit log alone. They are listed so that the compiler asks about each new kind.
         Event::Amended { .. }
+        | Event::RevisionProposed { .. }
+        | Event::Approved { .. }
         | Event::Restored { .. }
         | Event::Stopped { .. }
         | Event::Paused { .. }

@@ -44,6 +44,13 @@ impl Monitor {
                 teams.keep_only_for(Some(&member.name).filter(|_| member.role == Role::Site));
                 status.teams.retain(|team| teams.teams.team_of(&team[0]).is_some());
             }
+            if let Some(revision) = &mut status.revision {
+                revision.awaited.retain(|site| *site == member.name && member.role == Role::Site);
+                revision
+                    .obstacle
+                    .iter_mut()
+                    .for_each(|why| *why = "of its teams; an operator can see more".into());
+            }
             status.site_wait.iter_mut().for_each(|wait| wait.sites.clear());
             status.lack_local_tensors.clear();
             status.spoiled.iter_mut().for_each(|spoiled| spoiled.sites.clear());
@@ -104,6 +111,7 @@ impl Monitor {
             lack_local_tensors: study.map(Study::sites_lacking_local_tensors).unwrap_or_default(),
             stretch: study.and_then(|study| study.time_spent().stretch()),
             time_spent: study.map(Study::time_spent).unwrap_or_default(),
+            revision: study.and_then(|study| study.revision_status(ledger.roster(), self.log.now())),
             cap_wait: study
                 .and_then(|study| study.cap_wait(ledger.roster(), self.log.now(), is_online, &weights)),
             site_wait: study.and_then(|study| study.site_wait(ledger.roster(), self.log.now(), is_online)),

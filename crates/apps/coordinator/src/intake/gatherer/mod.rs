@@ -133,7 +133,10 @@ fn answer_in<'a>(ledger: &'a Ledger, command: &'a Command) -> Option<(&'a Round,
         SiteMessage::Confirm(_) => &[Stage::Confirm],
         SiteMessage::Release(_) => &[Stage::Reports, Stage::Unmask],
         SiteMessage::LockedRelease(_) => &[Stage::Unmask],
-        SiteMessage::Withdraw(_) | SiteMessage::Reply(_) | SiteMessage::Complain(_) => &[],
+        SiteMessage::Withdraw(_)
+        | SiteMessage::Reply(_)
+        | SiteMessage::Consent(_)
+        | SiteMessage::Complain(_) => &[],
     };
     let round = ledger.open_round(message.round_id())?;
     ((round.is_small() || round.stage() > Stage::Upload) && stages.contains(&round.stage()))

@@ -49,7 +49,7 @@ pub async fn run(session: &Session, study: Option<Name>, only_offline: bool, out
             Standing::Suspended => "suspended by an inquest".into(),
             Standing::Suspect => "suspended as a suspect".into(),
             Standing::Expired => format!("ended {not_after}"),
-            Standing::Convicted | Standing::Revoked => standing.word().into(),
+            Standing::Convicted | Standing::Revoked | Standing::Unapproved => standing.word().into(),
         };
         let Participation { invited, counted, wasted_ms, .. } = participation;
         let (online, wasted_min) = (if *online { "online" } else { "offline" }, wasted_ms / 60_000);

@@ -200,6 +200,7 @@ fn describe(status: &Status) -> String {
                 .stretch
                 .map(|it| format!("{it:.2} times the slowest sites' training; {}", status.time_spent)),
         ),
+        ("charter", status.revision.as_ref().map(ToString::to_string)),
         ("left out", status.coverage.as_ref().and_then(Coverage::warning)),
         ("deleting", upkeep::suspended_rule(status)),
         ("backup", upkeep::backup(status, Time::now())),

@@ -1,14 +1,12 @@
 //! `wardround study amend`: changes a study's settings, and refuses a file that also changes a signed term.
 
-use std::ops::ControlFlow;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use wardround_audit::Logged;
 use wardround_client::Client;
 use wardround_program::output::Output;
-use wardround_protocol::{AuditQuery, Charter, Event, Operation, Steering};
+use wardround_protocol::{Charter, Operation, Steering};
 
 use super::series::Run;
 use crate::session::Session;
@@ -26,7 +24,7 @@ pub async fn run(study: &Path, run: Run, session: &Session, output: Output) -> R
     }
     ensure!(
         changed.is_empty(),
-        "{} is not as the root signed it, in {}; undo the change, or sign a new study",
+        "{} is not as the root signed it, in {}; undo the change, or sign a revision with `wardround study sign --revises`",
         study.display(),
         changed.join(", ")
     );
@@ -34,17 +32,10 @@ pub async fn run(study: &Path, run: Run, session: &Session, output: Output) -> R
     output.print(json!({ "done": true }), "The next round has the new settings.")
 }
 
-/// Reads the audit log as far as the line that started the client's study.
+/// The charter in force of the client's study.
 pub async fn signed_terms(client: &Client) -> Result<Charter> {
-    let status = client.status().await?;
-    let wanted =
-        status.charter.context("no study of this name has been started; see `wardround study list`")?;
-    let find = |text: &[u8]| match Logged::line(text).map(|line| line.event) {
-        Some(Event::StudyStarted { digest, charter, .. }) if digest == wanted => {
-            ControlFlow::Break(charter.body)
-        }
-        _ => ControlFlow::Continue(()),
-    };
-    let found = client.each_audit_line(AuditQuery { from: 0, unsigned: true }, find).await?;
-    found.break_value().context("the node that answered has not logged this study's start yet; try again")
+    let wanted = client.status().await?.charter;
+    let mut in_force = client.charters().await?.into_iter().filter_map(|mut it| Some(it.history.pop()?.body));
+    let found = in_force.find(|charter| Some(charter.digest()) == wanted);
+    found.context("no study of this name has been started; see `wardround study list`")
 }

@@ -21,7 +21,10 @@ impl Outlook {
     /// What keeps the study from going on, as the end of a sentence that has got as far as "but".
     pub fn obstacle(&self) -> Option<String> {
         if self.0.finished {
-            return Some("the study has finished. It goes on only after `wardround study amend`.".into());
+            return Some(
+                "the study has finished. It goes on only after `wardround study amend` or `study revise`."
+                    .into(),
+            );
         }
         Some(format!("no round starts yet. The study is {}", status::standstill(&self.0)?))
     }

@@ -16,10 +16,15 @@ pub struct Run {
 }
 
 impl Run {
+    pub fn is_given(self) -> bool {
+        self.run.is_some()
+    }
+
     pub fn charter(self, path: &Path) -> Result<Signed<Charter>> {
         let Signed::<Charter> { body, signature } =
             files::read_json(path, "a charter from `wardround study sign`")?;
         let body = match (&body.series, self.run) {
+            _ if body.revision.is_some() => Some(body),
             (None, None) => Some(body),
             (None, Some(_)) => bail!("{} is for one study, and no series; leave out --run", path.display()),
             (Some(_), run) => run.and_then(|run| body.of_run(run)),

@@ -4,15 +4,31 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use wardround_identity::{Root, Signed, Time};
+use wardround_identity::{Name, Root, Signed, Time};
 use wardround_plan::ClipNorm;
 use wardround_program::files;
 use wardround_program::output::Output;
-use wardround_protocol::{Charter, Definition, Restoration, RestoreWaiver};
+use wardround_protocol::{Charter, Definition, Restoration, RestoreWaiver, RevisionOptions};
 
 use super::series::Run;
 use crate::plain_words::weight_cap::TypicalSite;
 use crate::plain_words::{self, privacy, teams};
+
+#[derive(clap::Args)]
+pub struct RevisionArgs {
+    /// Sign a revision of a running study, to take the place of this charter, for `study revise`
+    #[arg(long, value_name = "CHARTER")]
+    revises: Option<PathBuf>,
+    /// The only hospitals whose updates the revision may expose. By default it names all that the change could concern
+    #[arg(long, value_name = "NAME,NAME,...", value_delimiter = ',', num_args = 0..=1, requires = "revises")]
+    expose: Option<Vec<Name>>,
+    /// Have the named hospitals' teams follow their present samples, and take in those that came late. A file that changes
+    /// no term does that too
+    #[arg(long, requires = "revises")]
+    renew_teams: bool,
+    #[command(flatten)]
+    run: Run,
+}
 
 #[derive(clap::Args)]
 pub struct RestoreArgs {
@@ -60,9 +76,11 @@ pub fn charter(
     out: &Path,
     typical_site: TypicalSite,
     samples: &[u64],
+    revision: RevisionArgs,
     output: Output,
 ) -> Result<()> {
-    let (root, definition) = (Root::load(root)?, crate::study_file::load(study)?.define(Time::now())?);
+    let root = Root::load(root)?;
+    let definition = define(study, revision, &root)?;
     let cap = describe_cap_for(&definition, samples)? + &teams::describe_price(&definition, samples);
     let charter = root.sign(definition.charter);
     keep_earlier_charter(out, &charter.body)?;
@@ -77,13 +95,30 @@ pub fn charter(
         );
     }
     privacy::warn_if_unsuitable(&charter.body);
+    let act = if charter.body.revision.is_some() { "revise" } else { "start" };
     let (terms, share, out) =
         (plain_words::charter::describe(&charter.body), heaviest.describe(), out.display());
     let text = format!(
         "{terms}\n- One hospital has {share}.{cap}\n\n\
-         Give {out} to the operator for `study start`, and to each hospital for `approve`."
+         Give {out} to the operator for `study {act}`, and to each hospital for `approve`."
     );
     output.print(&charter.body, text)
+}
+
+fn define(study: &Path, args: RevisionArgs, root: &Root) -> Result<Definition> {
+    let RevisionArgs { revises, expose, renew_teams, run } = args;
+    let Some(path) = revises else {
+        ensure!(!run.is_given(), "one signature covers all runs of a series; give --run only with --revises");
+        return Ok(crate::study_file::load(study)?.define(Time::now())?);
+    };
+    let old = run.charter(&path)?;
+    ensure!(
+        old.verify(&root.public()).is_ok(),
+        "{} was not signed by this root, or was changed since; give the study's charter as it was signed",
+        path.display()
+    );
+    let options = RevisionOptions { exposes: expose.map(FromIterator::from_iter), renews_teams: renew_teams };
+    Ok(run.file(study)?.define_revision(&old.body, options, Time::now())?)
 }
 
 /// Copies a charter that `out` holds already to a name of its own. Its study may be running, and needs it for every
@@ -100,7 +135,7 @@ fn keep_earlier_charter(out: &Path, new: &Charter) -> Result<()> {
         "{} is the charter of {old}; choose another name, such as {new}.json",
         out.display()
     );
-    let copy = path.with_file_name(format!("{stem}.earlier-{:.12}.json", earlier.body.digest()));
+    let copy = path.with_file_name(format!("{stem}.earlier-{:.12}.json", earlier.body.terms_digest()));
     files::write_json(&copy, &earlier)?;
     eprintln!("note: the charter of {old} that was in {} is now {}", out.display(), copy.display());
     Ok(())
@@ -159,6 +194,7 @@ pub fn waiver(args: WaiverArgs, output: Output) -> Result<()> {
     let charter = run.charter(&charter)?;
     let waiver = Root::load(&root)?.sign(RestoreWaiver {
         study: charter.body.digest(),
+        revision: charter.body.revision_number(),
         version,
         after_backup: Time(after_backup),
     });

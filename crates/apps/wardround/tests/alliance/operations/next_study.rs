@@ -111,7 +111,7 @@ async fn starting_a_study_from_a_model_that_was_trained_on_before_is_refused() {
 }
 
 async fn stop(cluster: &Cluster, agents: Agents) {
-    cluster.run("study stop --kit operator").await;
+    cluster.run("study stop --now --kit operator").await;
     for agent in agents {
         timeout(GIVE_UP, agent).await.unwrap().unwrap().unwrap();
     }

@@ -13,7 +13,10 @@ pub fn is_signed_by(message: &SiteMessage, key: PublicKey) -> bool {
         }
         SiteMessage::Release(release) => release.verify(&key).is_ok(),
         SiteMessage::LockedRelease(release) => release.verify(&key).is_ok(),
-        SiteMessage::Withdraw(_) | SiteMessage::Reply(_) | SiteMessage::Complain(_) => false,
+        SiteMessage::Withdraw(_)
+        | SiteMessage::Reply(_)
+        | SiteMessage::Consent(_)
+        | SiteMessage::Complain(_) => false,
     }
 }
 

@@ -136,6 +136,7 @@ impl Attempts {
             | AbortReason::SitesDisagree
             | AbortReason::RejectedByValidation
             | AbortReason::SiteShutOut
+            | AbortReason::Revised
             | AbortReason::Operator => Vec::new(),
         };
         for site in culprits {

@@ -183,8 +183,9 @@ impl History {
         self.meddle_in_the_round()?;
         let rig = &mut self.rig;
         for &site in &invited {
-            let weight =
-                rig.ledger.study().unwrap().teams().weight_of(&name(site)).unwrap_or(self.weights[site]);
+            let study = rig.ledger.study().unwrap();
+            let own = study.charter.body.weight_of(self.weights[site].into());
+            let weight = study.teams().weight_of(&name(site)).unwrap_or(own);
             rig.send(site, SiteMessage::Deal(rig.deal(site, |dealing| dealing.weight = weight)));
         }
         rig.decide(Decision::FormCohort);

@@ -12,8 +12,8 @@ use wardround_identity::{Membership, Time};
 use wardround_ledger::{Backup, Command, Decision, Ledger, Outcome};
 use wardround_model::{Decay, Metrics, Schedule, Vote};
 use wardround_protocol::{
-    BACKUP_LEASE, BestRule, Charter, Graph, Mode, Operation, RestoreWaiver, RetryWait, Risk, RoundLimits,
-    Settings, Steering,
+    BACKUP_LEASE, BestRule, Charter, Exposed, Graph, Mode, Operation, RestoreWaiver, RetryWait, Revision,
+    Risk, RoundLimits, Settings, Steering,
 };
 
 use super::History;
@@ -33,6 +33,7 @@ type Act = fn(&mut History);
 const ACTS: &[(Act, u32)] = &[
     (|it| (0..2).for_each(|_| it.go_back()), 2),
     (History::amend, 5),
+    (History::revise, 3),
     (History::go_back, 6),
     (History::keep_fewer, 3),
     (History::pause, 1),
@@ -155,6 +156,25 @@ impl History {
             _ => settings.graph = if settings.graph == Graph::Ring { Graph::Complete } else { Graph::Ring },
         }
         self.rig.steer(Steering::Amend(settings));
+    }
+
+    fn revise(&mut self) {
+        let (choice, cap) = (self.rng.random_range(0..4), self.rng.random_range(300..20_000));
+        self.revise_with(|charter, revision| match choice {
+            0 => charter.max_weight = cap,
+            1 => revision.settings.rounds += 3,
+            2 => (charter.max_rounds, revision.exposes) = (charter.max_rounds - 1, Exposed::NOBODY),
+            _ => revision.renews_teams = true,
+        });
+    }
+
+    /// Every hospital approves it, in any order.
+    fn revise_with(&mut self, edit: impl FnOnce(&mut Charter, &mut Revision)) {
+        let revision = self.rig.revision(edit);
+        self.rig.propose(&revision);
+        let mut sites = Vec::from_iter(0..self.sites_left());
+        sites.shuffle(&mut self.rng);
+        sites.into_iter().for_each(|site| _ = self.rig.approve(&revision, site, self.weights[site]));
     }
 
     /// Gives the study more rounds.
@@ -294,8 +314,12 @@ impl History {
     }
 
     fn waive_after_the_backup(&mut self, restored_at: Time) {
-        let waiver =
-            RestoreWaiver { study: self.rig.study(), version: self.rig.version(), after_backup: restored_at };
+        let waiver = RestoreWaiver {
+            study: self.rig.study(),
+            revision: 0,
+            version: self.rig.version(),
+            after_backup: restored_at,
+        };
         self.rig.steer(Steering::WaiveRestore(root().sign(waiver)));
         self.eras.resize(self.study().versions().len(), *self.eras.last().unwrap());
     }
@@ -324,28 +348,31 @@ impl History {
             return;
         }
         self.is_calm = true;
-        let goes_on = (0..CALM_ROUNDS).any(|_| {
+        let goes_on = self.goes_on() || {
+            // No site has fewer samples, so all then weigh alike.
+            let lightest = *self.weights.iter().min().unwrap();
+            // The rig's spare site takes no part, so the revision must not wait for it.
+            let named = Exposed::Sites((0..self.weights.len()).map(name).collect());
+            self.revise_with(|charter, revision| {
+                (charter.max_weight, revision.renews_teams, revision.exposes) = (lightest, true, named)
+            });
+            self.goes_on()
+        };
+        let movers = (0..self.sites_left()).filter(|site| !self.idle.contains(site)).count();
+        let has_idle_teams = !self.idle.is_empty() && self.needs_a_revision();
+        let seen = || format!("{:?} and {:?}", self.study().aborts(), wait(&self.rig, 0..u32::MAX));
+        self.promises.lock().unwrap().require(Promise::GoesOn, goes_on || movers < 3 || has_idle_teams, seen);
+    }
+
+    fn goes_on(&mut self) -> bool {
+        (0..CALM_ROUNDS).any(|_| {
             self.end_the_waits();
-            let mut leader = Leader::new(0..self.weights.len());
-            leader.weights =
-                self.weights.iter().map(|&it| self.study().charter.body.has_teams().then_some(it)).collect();
+            let (mut leader, charter) = (Leader::new(0..self.weights.len()), &self.study().charter.body);
+            leader.weights = self.weights.iter().map(|&it| charter.has_teams().then_some(it)).collect();
             let decision = leader.within(Duration::from_secs(600), &self.rig);
             matches!(decision, Some((_, Decision::Invite(_) | Decision::FormTeams(_))))
                 && self.play_a_round().is_some()
-        });
-        let movers = (0..self.sites_left()).filter(|site| !self.idle.contains(site)).count();
-        let weights = self.weights[..self.sites_left()].iter().copied();
-        let is_lopsided = self.study().charter.body.is_lopsided(weights)
-            || self
-                .study()
-                .aborts()
-                .is_some_and(|it| it.last_reason == wardround_protocol::AbortReason::OneSiteOutweighs);
-        let seen = || format!("{:?} and {:?}", self.study().aborts(), wait(&self.rig, 0..u32::MAX));
-        self.promises.lock().unwrap().require(
-            Promise::GoesOn,
-            goes_on || movers < 3 || is_lopsided || self.needs_a_revision(),
-            seen,
-        );
+        })
     }
 
     /// Whether the teams that have no revoked or idle site are too few for the quorum, and the status says so.

@@ -26,7 +26,8 @@ pub enum Promise {
     /// A study that is given all that it asks for saves a version.
     GoesOn,
     LogVerifies,
-    /// No site is in two teams, each has three sites or more, and every sealed set is whole teams with their first weights.
+    /// No site is in two teams, each has three sites or more, and every sealed set is whole teams with their weights. A
+    /// revision names all sites of each team that it changes.
     WholeTeams,
     /// Once a sum has clipped an outlier, every sum on that model has its bound.
     ClippedAlike,
@@ -76,6 +77,7 @@ struct Era {
 #[derive(Clone, Default)]
 struct Course {
     rounds: u64,
+    proposed_rounds: u64,
     is_stopped: bool,
     is_finished: bool,
     pause_at: Option<u64>,
@@ -197,6 +199,25 @@ impl Promises {
                     self.require(Promise::WholeTeams, is_new && team.len() >= 3, seen);
                     self.teams.push(team.clone());
                 }
+            }
+            Event::RevisionProposed { charter, .. } => {
+                self.course.proposed_rounds = charter.body.revision.as_ref().unwrap().settings.rounds;
+                if std::mem::take(&mut self.course.is_finished) {
+                    self.ranking.renew_patience();
+                    self.keeping.end_the_rule_of_a_finished_study();
+                }
+            }
+            Event::Revised { teams, exposed, .. } => {
+                self.course.rounds = self.course.proposed_rounds;
+                let Some(teams) = teams else { return };
+                let new = Vec::from_iter(teams.iter().map(|Team(team)| team.clone()));
+                let is_kept = |old: &BTreeMap<Name, u32>| {
+                    new.iter().any(|team| old.iter().all(|(site, weight)| team.get(site) == Some(weight)))
+                };
+                let is_told =
+                    self.teams.iter().all(|old| is_kept(old) || old.keys().all(|it| exposed.contains(it)));
+                self.require(Promise::WholeTeams, is_told, seen);
+                self.teams = new;
             }
             Event::Accepted { site, weight, .. } if study.charter.body.has_teams() => self.require(
                 Promise::WholeTeams,

@@ -58,7 +58,12 @@ pub fn waiver_after_backup(rig: &Rig) -> Signed<RestoreWaiver> {
     let Some(RetryWait::WaiverAfterBackup { restored_at }) = wait(rig, 0..12) else {
         panic!("the study does not wait for a waiver")
     };
-    root().sign(RestoreWaiver { study: rig.study(), version: rig.version(), after_backup: restored_at })
+    root().sign(RestoreWaiver {
+        study: rig.study(),
+        revision: 0,
+        version: rig.version(),
+        after_backup: restored_at,
+    })
 }
 
 pub fn wait(rig: &Rig, online: Range<u32>) -> Option<RetryWait> {

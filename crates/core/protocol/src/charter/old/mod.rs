@@ -63,6 +63,7 @@ impl OldCharter {
             shown_sites: old.shown_sites,
             accepted_risks: old.accepted_risks,
             local_from: None,
+            revision: None,
             read_from: Some(Arc::new(self.clone())),
         }
     }

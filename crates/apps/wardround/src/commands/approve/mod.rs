@@ -1,5 +1,7 @@
 //! `wardround approve`: a hospital reads a study's signed terms, and agrees to them or withdraws its agreement.
 
+mod pending;
+
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -20,11 +22,20 @@ use crate::plain_words;
 )]
 pub struct Args {
     /// The study's signed terms, as the alliance sent them
-    #[arg(required_unless_present = "withdraw")]
+    #[arg(required_unless_present_any = ["withdraw", "pending", "study"])]
     charter: Option<PathBuf>,
     /// The folder with this site's credentials
     #[arg(long, env = "WARDROUND_KIT", value_name = "DIR")]
     kit: PathBuf,
+    /// List the charters and revisions that the cluster has, and that this hospital has not approved
+    #[arg(long, conflicts_with_all = ["charter", "study", "show", "withdraw"])]
+    pending: bool,
+    /// Fetch this study's charter or revision from the cluster, in place of reading a file
+    #[arg(long, value_name = "NAME", requires = "digest", conflicts_with_all = ["charter", "withdraw"])]
+    study: Option<Name>,
+    /// The digest of that charter, which the alliance has announced
+    #[arg(long, requires = "study")]
+    digest: Option<Digest>,
     /// Only show the terms, and approve nothing
     #[arg(long)]
     show: bool,
@@ -35,20 +46,28 @@ pub struct Args {
     budget: ChargeArgs,
 }
 
-pub fn run(
-    Args { charter, kit: kit_dir, show, withdraw: study, budget }: Args,
+pub async fn run(
+    Args { charter, kit: kit_dir, pending, study, digest, show, withdraw: withdrawn, budget }: Args,
     output: Output,
 ) -> Result<()> {
     let approvals = Approvals::in_kit(&kit_dir);
-    if let Some(study) = study {
+    if pending {
+        return pending::list(&kit_dir, output).await;
+    }
+    if let Some(study) = withdrawn {
         return withdraw(&approvals, &study, output).inspect(|()| erase_secrets_of_left_studies(&kit_dir));
     }
     let kit = Kit::load(&kit_dir)?;
-    let signed = read_charter(&charter.expect("clap requires a charter or --withdraw"), &kit)?;
+    let signed = match study.zip(digest) {
+        Some((study, digest)) => pending::fetch(&kit, &study, digest).await?,
+        None => read_charter(&charter.expect("clap requires a charter or another option"), &kit)?,
+    };
     let (charter, runs) = (&signed.body, runs_of(&signed));
-    let (study, digest) = (&charter.name, charter.digest());
+    let (study, digest) = (&charter.name, charter.terms_digest());
     let runs = Vec::from_iter(runs.iter().map(|run| &run.body));
-    let approved_before = runs.iter().filter(|run| approved_as(&approvals, &run.name) == Some(run.digest()));
+    let approved_before = runs.iter().filter(|run| {
+        approvals.get(&run.name).ok().flatten().is_some_and(|it| it.terms.contains(&run.terms_digest()))
+    });
     let approved_before = Vec::from_iter(approved_before.map(|run| run.name.clone()));
     let policy = Policy::in_kit(&kit_dir)?;
     let verdict = policy.check(charter, &kit.name());
@@ -113,6 +132,11 @@ fn approve(approvals: &Approvals, runs: &[&Charter]) -> Result<String> {
     let replaced =
         wanted.iter().find_map(|(run, digest)| approved_as(approvals, run).filter(|before| before != digest));
     let (name, dropped) = match &runs[0].series {
+        series if runs[0].revision.is_some() => {
+            let series = series.as_ref().map(|series| &series.name);
+            approvals.add_terms(&runs[0].name, wanted[0].1, runs[0].terms_digest(), series)?;
+            (&runs[0].name, Vec::new())
+        }
         Some(series) => (&series.name, approvals.add_series(&series.name, &wanted)?),
         None => (&runs[0].name, approvals.add(&runs[0].name, wanted[0].1).map(|()| Vec::new())?),
     };
@@ -124,6 +148,11 @@ fn approve(approvals: &Approvals, runs: &[&Charter]) -> Result<String> {
         Some(before) => {
             format!("Approved {name}, in place of its charter {before}.{dropped} Start the agent again.")
         }
+        None if runs[0].revision.is_some() => format!(
+            "Approved revision {} of {name}. A running agent follows it by itself. To leave the study, run `wardround approve \
+             --withdraw {name}`.",
+            runs[0].revision_number()
+        ),
         None => format!("Approved {name}.{dropped} To undo this, run `wardround approve --withdraw {name}`."),
     })
 }

@@ -1,0 +1,28 @@
+//! `wardround study revise`: gives a running study a revision that the root has signed.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+use wardround_identity::Signed;
+use wardround_program::files;
+use wardround_program::output::Output;
+use wardround_protocol::{Charter, Operation, Steering};
+
+use crate::session::Session;
+
+pub async fn run(path: &Path, session: &Session, output: Output) -> Result<()> {
+    let charter: Signed<Charter> =
+        files::read_json(path, "a revision from `wardround study sign --revises`")?;
+    ensure!(
+        charter.body.revision.is_some(),
+        "{} is a study's first charter; sign a revision with `wardround study sign --revises`",
+        path.display()
+    );
+    let study = charter.body.name.clone();
+    let client = session.client()?.about(&study).through_a_majority();
+    client.operate(&Operation::Steer { study: study.clone(), act: Steering::Revise(charter.into()) }).await?;
+    let revision = client.status().await?.revision;
+    let text = revision.as_ref().map(ToString::to_string).unwrap_or_default();
+    output.print(json!({ "done": true, "study": study, "revision": revision }), text)
+}
