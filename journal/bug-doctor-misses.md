@@ -6,7 +6,7 @@
 
 **The cause.** `doctor` began with the bare command, and wrapped it only if a site's kit loaded. It chose the study by a rule of its own. The agent listed a folder in the kit before it checked whose it was.
 
-**The fix.** `doctor` starts a trainer only from a plan for its confinement. It shares [the choice of the study](../crates/apps/wardround/src/assignment.rs) and the check of the folder's owner with the agent, which now checks before it lists. It reads a started study's charter from the audit log, and asks the policy. The kit has only a digest, so a study that has not started cannot be checked against a policy that was tightened after the approval.
+**The fix.** `doctor` starts a trainer only from a plan for its confinement. It shares [the choice of the study](../crates/apps/site/src/studies/assignment.rs) and the check of the folder's owner with the agent, which now checks before it lists. It reads a started study's charter from the audit log, and asks the policy. The kit has only a digest, so a study that has not started cannot be checked against a policy that was tightened after the approval.
 
 **The tests.** The last three tests of `make pytest/doctor`.
 

@@ -1783,6 +1783,7 @@ The notes and the watch by which an agent for a series guessed at another's run 
 |---|---|
 | `test_with_a_kit_that_lists_no_folders…`, the expected failure `test_it_leaves_that_run_even_if…`, and `test_a_runs_lost_folder_is_replaced…` | Replaced by `test_an_agent_that_takes_a_run_without_its_folder_does_not_reset_its_local_tensors`, for a read-only kit, a moved folder and a lost one. It demands that the trainer gets no task and no version is saved. It no longer demands that the agent passes over the run. |
 | `test_the_second_of_two_agents_for_a_series_returns_to_its_own_run` | Its two cases with moved folders became that test's case `moved`. The other two are unchanged. |
+| `damaged_local_tensors_reach_no_trainer_and_cost_no_sound_ones` | The withdrawal's cause is now `local_tensors_missing`. Its other checks are unchanged. |
 | `the_steps_to_a_version…`, `a_version_descends_from_no_training…` | The first went with the work notes. The second moved to the protocol's crate with its function. |
 
 ## The gate is removed

@@ -150,7 +150,7 @@ async fn damaged_local_tensors_reach_no_trainer_and_cost_no_sound_ones() {
     *bytes.last_mut().unwrap() ^= 1;
     std::fs::write(rig.path("local-5.safetensors"), bytes).unwrap();
     rig.invite().await;
-    rig.until(|state| withdrew(state, WithdrawalCause::TrainerFailed)).await;
+    rig.until(|state| withdrew(state, WithdrawalCause::LocalTensorsMissing)).await;
     assert_eq!((stored(&rig, 4), stored(&rig, 6)), (Some(PLANTED), None));
 }
 
