@@ -19,6 +19,8 @@ The agent writes an empty file that names what it lacks, and `enrol accept-loss`
 
 With differential privacy, a site whose trainer fails is counted with zeros, and used to store nothing. It would then have withdrawn in the next round, which would have shown the failure. So such a site stores its unchanged tensors before every training. A damaged file now makes it withdraw before the trainer runs, where it used to spend its budget on zeros.
 
+A site that scores the best version again for its vote is told the same of that version. If it lacks those tensors it abstains, and still trains.
+
 ## Carrying them over
 
 | Option | Verdict |
@@ -29,6 +31,8 @@ With differential privacy, a site whose trainer fails is counted with zeros, and
 | **Signing notes the study in the first model's header, which every version shares** | Chosen. A later charter names that study by default, `approve` shows it, and the cluster finds the version by its values. |
 
 The note lists the whole chain of studies, since a site may have been counted in the first and never in the second. The invitation binds the versions, and a site checks the studies' names against its charter. The agent copies the tensors into the new study's folder as `local-0.safetensors`.
+
+The same script now gives 0.878 in the scoring study, against 0.880 for the version before in the training study. Release 0.5.0 gave 0.711 again.
 
 **A wrong turn.** The first search for the earlier folder matched only the charter's digest. Where several hospitals' folders lie side by side, as in a trial, it could have taken another's tensors. It now matches the site and the root too.
 

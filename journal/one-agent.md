@@ -44,6 +44,16 @@ With `--all` the whole state folder is hidden from every trainer, so a new subfo
 
 A folder that already has state, and was moved, still waits.
 
+## Measured
+
+Each ran once, with three nodes and three hospitals on four cores of a busy machine, with unoptimized builds of this release.
+
+| Case | Result |
+|---|---|
+| Separate agents, and a second study beside a training of 90 s | Its first version took 88 s with release 0.5.0, and now 2 s. |
+| `--all`, and five new studies beside a training that never ends | Each first version came 1.2 to 1.7 s after the signing began. |
+| Twelve studies of four versions with `max_trainers = 2`, and one agent killed twice | All finished, and no task had other local tensors than its version's. The kills cost five rounds. The two other agents were never killed, and one that we looked at had no child process and ten open files left. |
+
 ## What stayed
 
 `--study SERIES` still takes runs in turn, in the order of their starts, since hospitals with one GPU for each agent rely on that.

@@ -8,11 +8,14 @@ import urllib.request
 import numpy as np
 import pytest
 
+import plain_trainer
 import study
 import wardround
-from alliance import SITES, SMALLEST_STUDY, command, free_port
+from alliance import NODES, SITES, SMALLEST_STUDY, command, free_port
 from cluster import TIMEOUT_S, wait_for
 from mishaps import Mishaps
+from stored import folders
+from test_escapes import METHODS
 from test_hostile_trainers import CONFINED
 
 # Each trainer that is alive holds a lock on a file of its own, and notes which others of its site do.
@@ -172,6 +175,32 @@ def test_a_new_study_does_not_wait_for_anothers_training(platform, agents):
     assert not platform.audit("withdrew") and not list(platform.folder.glob("a/state-of-*"))
 
 
+PRYING = """
+    try:
+        open("a.state/later/memory"), open("work/opened", "w")
+    except OSError:
+        open("work/refused", "w")
+"""
+
+
+@METHODS
+def test_a_running_trainer_cannot_read_the_folder_of_a_later_study(platform, under):
+    platform.open()
+    platform.write("pry.py", TRAINER.replace("    task.submit", PRYING + "    task.submit"))
+    platform.write("work/hold-first")
+    platform.launch("first")
+    line = f"site --kit a --state a.state --all -- {sys.executable} pry.py"
+    platform.start("a", [*under, *command(line)], SITE="a")
+    platform.serve("b", "c")
+    wait_for(lambda: platform.tasks("first"), "the first trainer's task")
+    platform.launch("later")
+    platform.reach("later", 2)
+    (platform.folder / "work/hold-first").unlink()
+    platform.reach("first", 2)
+    assert (platform.folder / "a.state/later/memory").exists()
+    assert (platform.folder / "work/refused").exists() and not (platform.folder / "work/opened").exists()
+
+
 def test_no_studys_failure_stops_another_and_a_mended_one_goes_on(platform):
     platform.open('max_trainers = 1\n[studies.missing]\ncommand = ["no-such-program"]')
     for name in "broken", "missing", "damaged", "withdrawn", "sound":
@@ -249,3 +278,22 @@ def test_a_restore_stops_every_study_and_one_command_lets_them_all_go_on(platfor
         wait_for(
             lambda name=name: platform.operate(f"status --study {name}")["sites_online"] == 3, "the sites"
         )
+
+
+@pytest.mark.parametrize("stored", ["0.2.0", "0.3.0", "0.4.0", "0.5.0"], indirect=True)
+def test_it_finishes_the_studies_that_each_release_has_left_in_mid_round(stored):
+    folder = stored.folder
+    receipts = (folder / "open-a.state/receipts.jsonl").read_text()
+    stored.run(f"migrate {folders(*NODES)}")
+    stored.start_nodes()
+    for site in SITES:
+        # As the service leaves its folder, with another study's folder moved into it.
+        (folder / f"sealed-{site}.state").rename(folder / f"open-{site}.state/sealed")
+        # Python cannot sleep under libfaketime.
+        trainer = f"env -u LD_PRELOAD {sys.executable} train.py {site}"
+        stored.start(site, command(f"site --kit {site} --state open-{site}.state --all -- {trainer}"))
+    stored.operate("cluster wait")
+    wait_for(lambda: not stored.operate("status --study open")["unfinished"], "the studies' ends")
+    assert f"open-a-3 {3 * plain_trainer.LOCAL_STEP}" in (folder / "tasks.log").read_text().splitlines()
+    assert (folder / "open-a.state/receipts.jsonl").read_text().startswith(receipts)
+    assert not stored.audit("withdrew") and not (folder / "open-a.state/studies").exists()

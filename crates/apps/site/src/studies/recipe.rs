@@ -4,6 +4,7 @@ use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use tracing::warn;
 use wardround_identity::{Approval, Approvals, Name};
 
 use crate::policy::{Policy, StudyRules, TrainerRules};
@@ -68,10 +69,20 @@ fn rules_for<'a>(approval: &Approval, policy: &'a Policy) -> Result<Option<&'a S
     if let Some(own) = policy.studies.get(&approval.study) {
         return Ok(Some(own));
     }
-    for (series, rules) in &policy.studies {
-        if Approvals::in_kit(approval.kit()).runs_of(series)?.contains(&approval.study) {
+    let (approvals, mut unknown) = (Approvals::in_kit(approval.kit()), Vec::new());
+    let approved = approvals.studies()?;
+    for (name, rules) in &policy.studies {
+        let runs = approvals.runs_of(name)?;
+        if runs.contains(&approval.study) {
             return Ok(Some(rules));
         }
+        unknown.extend((runs.is_empty() && !approved.contains(name)).then_some(name.as_str()));
+    }
+    if !unknown.is_empty() {
+        let (study, unknown) = (&approval.study, unknown.join(", "));
+        warn!(
+            "the policy has no table for {study}. It has one for {unknown}, which is not approved; check the spelling"
+        );
     }
     Ok(None)
 }

@@ -30,8 +30,11 @@ impl LocalTensors {
         let is_copy = |number| old.returns.iter().any(|back| back.version == number);
         let trained = old.versions.iter().enumerate().skip(1).filter(|(_, it)| !is_copy(it.number));
         for (site, record) in old.sites.iter().filter(|_| !old.charter.body.tensors.local.is_empty()) {
+            // The count includes scoring rounds, so it may be too high. That can only make a site withdraw after going back.
             let is_in_all = record.participation.counted >= trained.clone().count() as u64;
-            let known = trained.clone().filter(|(_, it)| is_in_all || record.last_version == Some(it.number));
+            let known = trained.clone().filter(|(_, it)| {
+                is_in_all && Some(it.number) < record.last_version || Some(it.number) == record.last_version
+            });
             known.for_each(|(index, _)| local.set_counted(site, index));
         }
         local

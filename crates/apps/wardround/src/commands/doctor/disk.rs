@@ -6,6 +6,8 @@ use std::path::Path;
 
 use indicatif::DecimalBytes;
 use rustix::process::geteuid;
+use wardround_site::EVIDENCE_FILE;
+use wardround_site::studies::folders_under;
 
 use super::Finding;
 
@@ -61,10 +63,11 @@ fn volatile(dir: &Path) -> Option<Finding> {
 }
 
 fn evidence(dir: &Path) -> Option<Finding> {
-    let path = dir.join("evidence.json");
+    let path =
+        folders_under(dir).ok()?.into_iter().map(|it| it.join(EVIDENCE_FILE)).find(|it| it.exists())?;
     let found = format!("{} shows that the coordinator rewrote history", path.display());
     let fix = "Give it to the alliance's auditor. The site does not start until it is moved away.";
-    path.exists().then(|| Finding::problem("disk_holds_evidence", found, fix))
+    Some(Finding::problem("disk_holds_evidence", found, fix))
 }
 
 #[cfg(test)]
