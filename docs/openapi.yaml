@@ -1037,10 +1037,13 @@ components:
             clip_steps: {$ref: "#/components/schemas/Count"}
             noise_steps: {$ref: "#/components/schemas/Count"}
     EncodingStatus:
-      description: What the encoding has done. `clipped_sites`, `clip_norm` and `upload` are those of the last saved round.
+      description: What the encoding has done. `clipped_sites`, `blurred_sites`, `clip_norm` and `upload` are those of the last saved round.
       type: object
       properties:
         clipped_sites: {$ref: "#/components/schemas/Count"}
+        outlier_factor: {type: [integer, "null"]}
+        blurred_sites: {$ref: "#/components/schemas/Count"}
+        blurred_versions: {$ref: "#/components/schemas/Count"}
         clipped_versions: {$ref: "#/components/schemas/Count"}
         recently_clipped_versions: {description: Among the last ten, type: integer}
         clip_norm: {type: [number, "null"]}
@@ -1056,7 +1059,7 @@ components:
             round: {$ref: "#/components/schemas/Count"}
             cause: {$ref: "#/components/schemas/RepeatCause"}
     RepeatCause:
-      enum: [no_median, updates_grew, bounds_fixed, size_jumped, wrapped, too_coarse, no_bound]
+      enum: [no_median, updates_grew, bounds_fixed, size_jumped, wrapped, too_coarse, no_bound, outlier]
     UpdateLimits:
       description: The charter's limits on one site's update. `by_name` gives `max_abs_update` for tensors whose names match a pattern.
       type: object

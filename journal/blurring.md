@@ -39,6 +39,24 @@ The noise is 58% of a site's update of that tensor. With PyTorch's AdamW on a La
 
 The review's own study, on ViT-B's real features, now finishes with 5, 20 and 100 local steps at both its rates, with no withdrawal and no aborted round.
 
+## Would less noise do?
+
+With three sites, the blur puts a first step of Adam 45% off. So we tried factors within a smaller width of 1. [`bench/blur_width.py`](../bench/blur_width.py) works out the best possible attack by one of the sites, for ten alliances of each size.
+Each cell is the most points by which that attack beats the mere sign of the sum, in reading another site's signs.
+
+| Sites | Width 0.1 | 0.25 | 0.5 | 0.75 | 0.9 | 1, as built |
+|---|--:|--:|--:|--:|--:|--:|
+| 3 | 50.0 | 50.0 | 38.2 | 15.7 | 5.5 | 0.0 |
+| 5 | 50.0 | 48.3 | 33.5 | 13.9 | 4.7 | 0.0 |
+| 12 | 7.7 | 6.6 | 3.7 | 0.8 | 0.0 | 0.0 |
+| 30 | 16.3 | 14.5 | 9.1 | 3.3 | 0.7 | 0.0 |
+| 30, of which three are large | 50.0 | 50.0 | 36.5 | 14.8 | 5.1 | 0.0 |
+
+Any gap around zero shows in the sum, so 1 is the least width that hides signs, and we kept it. We had guessed that many sites could use less. But the last row shows that their number does not settle it, and a site's factors must not depend on the cohort, since they are the same in every attempt.
+We did not try a narrower blur for updates with many levels, such as 8-bit ones.
+
+So that the noise is not a surprise, each site adds a masked word that says whether it blurred, and the log has their sum as `blurred_sites`.
+
 ## Limits
 
 - Signs that stay the same over many versions show in the mean of those versions. A coordinator that lies can also call one model several steps. Both are among [the things that only differential privacy hides](../docs/threat-model.md).

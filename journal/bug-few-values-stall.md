@@ -19,4 +19,7 @@ So it would only move the threshold to about three quarters, and show more on th
 
 **Why no blur can end it.** The only distribution within the limit whose mean is the limit is a constant. So a step near the limit must be biased, shown or withheld. A limit of twice the signed one would double what a hostile site may send. Sign a larger `max_abs_update`, or accept the risk.
 
+**Letting only a blurred value reach twice the limit** looked like twenty lines, since the proven norm would still bind a hostile site. We read the code and did not build it. The nodes also hold each element of the mean within the limit, and a blurred mean of steps of 0.75 at three sites passes it about one time in six, so the step would be biased.
+A blurred update near the limit also leaves the top size class. Widening both is the doubled limit above.
+
 **The test.** `test_a_study_that_blurs_goes_on_with_a_needed_site_whose_few_values_are_large` in [`test_open_nodes.py`](../python/tests/test_open_nodes.py).

@@ -4,6 +4,8 @@
 
 **How it shows.** A sum that clipped an outlier is opened and lost. In the retries all sites' updates exceed the bound, and every round is repeated as `bounds_fixed` until the root signs a waiver for all sites.
 
+Since [the bound became tight](bug-one-site-reverses-the-step.md), a fourfold growth is enough, at all sites or at one more than the charter tolerates.
+
 **The cause.** Keeping the bound would clip more sites than the charter allows, which is a wrong step. Under a wider one, the two sums could differ mostly by the part of the outlier's update that was clipped. Its size is known only as a class, and nobody knows whose it is.
 
 **What was tried.** We hoped that the grown updates would hide that part, at least if some sites were left out. [`bench/other_gates.py`](../bench/other_gates.py) models it. A site of 100 times the usual size was clipped to 45, all updates then grow a hundredfold, and the bound is widened.

@@ -1762,6 +1762,20 @@ These have had no second reader yet.
 | `equal_tensors_need_an_answer_on_their_tie…` | Two tensors of zeros are now asked about too. |
 | `test_a_list_a_module_and_a_nested_checkpoint…` | A module is now taken, which `test_buffers.py` tests. |
 | Tests with an optimizer and several tensors | Their studies have the line `buffers`, and no check changed. |
+
+## The factor of the default clip
+
+These have had no second reader yet. All but the last three rows are in the suite `encoder`. A *lenient* study signs the earlier factor of 45.
+
+| Test | Change |
+|---|---|
+| `only_a_site_that_is_far_beyond…`, `the_main_hospital_is_not_clipped…` and `every_saved_step_is_accurate…` | They keep their checks, but only for a lenient study. **The default now clips these sites.** |
+| `a_misfit_keeps_the_bound…`, `an_outlier_is_clipped_alike…`, `one_site_that_grows…`, `a_broken_trainer_is_clipped…`, `a_hostile_trainer_cannot_lean…`, `a_site_that_wraps_a_sum…` and `heavy_tailed_scalars…` | Each keeps its old cases and limits for a lenient study, and has new ones for the default. **Those allow more repeats:** one to tighten the bound, four in 45 versions beside a giant, and four more in 200 for a site that wraps sums. |
+| `statistics_in_large_units…`, `a_tensor_that_only_an_outlier_moves…`, `a_few_sites_cost_one_round…`, `two_opened_sums_differ…` and the helper `open_and_lose` | They expect the one repeat that tightens the bound. |
+| `a_first_round_is_not_repeated…` and `a_study_that_retraces_its_steps_clips_them_alike` | The site that must stay unclipped is now under four times the rest. |
+| The ledger's tests of a clipped outlier | They first play the round that tightens the bound, and no check changed. In one, the later updates grow threefold and not tenfold, so that they need no repeat. |
+| `test_clipping_a_repeat_and_wider_uploads_show_everywhere…` | Its one repeat now has the cause `outlier`, where the sum used to wrap. |
+| The independent check's `find_bound` | It demands 4 classes where it demanded 11. |
 `test_a_forced_start_does_not_bring_back_a_rule_that_the_root_has_ended` keeps its case and has two more. The seeded operator of the ledger has two more acts, a new history and a backup's report, which shifts its draws.
 
 ## Votes in place of the ranking of pooled figures

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from cluster import wait_for
-from scripted import SMALL_STEPS, error
+from scripted import SMALL_STEPS, cosine, error
 
 SIGN = "study sign study.toml --root root --out charter.json"
 
@@ -184,3 +184,17 @@ def test_fixed_bounds_that_would_clip_every_site_hold_the_study_until_a_revision
     (scripted.folder / "hold").unlink()
     wait_for(lambda: scripted.status()["version"] == 2, "version 2")
     assert error(scripted.step(2), scripted.mean_update(2)) < 1e-3
+
+
+def test_one_site_of_twelve_cannot_reverse_the_step(scripted):
+    """It turns hostile after the first version, which has left a wide bound."""
+    honest = "1e-3 * (draw(1000, task.version) + 0.5 * draw(1000, task.version, site + 1))"
+    scripted.open(f'new["w"] += {honest} * (-30 if site == 0 < task.version else 1)', samples=[100] * 12)
+    scripted.play(3)
+    for version in 2, 3:
+        rest = np.mean([scripted.update(version, site) for site in range(1, 12)], 0)
+        assert cosine(scripted.step(version), rest) > 0.7
+    assert [line["clipped_sites"] for line in scripted.audit("saved")] == [0, 1, 1]
+    assert scripted.status()["encoding"]["last_repeat"]["cause"] == "outlier"
+    text = " ".join(scripted.attempt("status --kit operator").stdout.split())
+    assert "2 versions had an outlier" in text and "over about 4 times the rest" in text

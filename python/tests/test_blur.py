@@ -60,6 +60,7 @@ def test_adamw_on_a_layer_norm_learns_in_the_study_that_init_writes():
     dev = try_adamw()
     assert dev.returncode == 0 and "withdrawing" not in dev.stderr, dev.stderr
     assert "in `0.bias`, which this site blurs" in Path("trial/site-0.log").read_text()
+    assert " blurred)" in dev.stdout
     losses = [json.loads(row)["loss"] for row in Path("trial/example.history.jsonl").read_text().splitlines()]
     # Without blurring, the loss falls from 0.735 to 0.621.
     assert len(losses) == 20 and losses[-1] < 0.88 * losses[0]
@@ -136,3 +137,14 @@ def test_a_pattern_that_matches_no_tensor_is_refused(alliance):
     alliance.write_study(blur=["*nrom*"])
     signing = alliance.attempt("study sign study.toml --root root --out charter.json")
     assert "in blur, `*nrom*` matches no tensor" in signing.stderr
+
+
+def test_the_log_and_the_status_count_the_sites_that_blurred_a_first_step_of_adam(scripted):
+    gradient = "(draw(1000, task.version) + draw(1000, task.version, site + 1))"
+    scripted.open(f'new["w"] += 1e-3 * (np.sign if site < 2 - 2 * task.version else np.array)({gradient})')
+    scripted.play(1, blur=["*"])
+    assert "2 sites blurred" in " ".join(scripted.attempt("status --kit operator").stdout.split())
+    scripted.advance(1)
+    assert [line.get("blurred_sites") for line in scripted.audit("saved")] == [2, None]
+    encoding = scripted.status()["encoding"]
+    assert (encoding["blurred_sites"], encoding["blurred_versions"]) == (0, 1)

@@ -102,7 +102,7 @@ def test_it_follows_a_study_through_the_death_of_the_leader_and_of_the_majority(
         expect(page.locator("#title")).to_have_text("Finished")
 
 
-# Site 0 is broken from version 2 to 4, and at first wraps the sum. Site 2 sends only signs.
+# Site 0 is broken from version 2 to 4, and at first has the bound tightened. Site 2 sends only signs.
 UNUSUAL = """
 import sys, numpy as np, wardround
 site, random = int(sys.argv[1]), np.random.default_rng()
@@ -127,7 +127,7 @@ def test_clipping_a_repeat_and_wider_uploads_show_everywhere_that_people_look(pa
         page.goto(cluster.start_dashboard())
         sentences = {
             "clipping": "So far 3 versions had an outlier",
-            "repeats": "Round 2 was repeated, because a value of the sum may have been too large",
+            "repeats": "Round 2 was repeated, because an update was far larger than the others",
             "uploads": "MB and a proof for the last version, which is",
         }
         for row, sentence in sentences.items():
@@ -138,7 +138,7 @@ def test_clipping_a_repeat_and_wider_uploads_show_everywhere_that_people_look(pa
         metrics = [
             'updates_clipped_total{study="watched"} 3',
             'study_recently_clipped_versions{study="watched"} 3.0',
-            'repeats_total{study="watched",reason="wrapped"} 1',
+            'repeats_total{study="watched",reason="outlier"} 1',
         ]
         url = f"http://{cluster.replica(1)['monitor']}/metrics"
         wait_for(lambda: all(f"wardround_{line}\n" in fetch(url)[1] for line in metrics), "the metrics")

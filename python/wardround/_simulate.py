@@ -36,7 +36,8 @@ class Result:
     history: list[dict[str, Any]]
     """A row for each saved version, ready for `pandas.DataFrame`.
 
-    It has `version`, `round`, `seconds`, `sites` and `clipped_sites`. Its `loss`, `auroc`, `auprc` and
+    It has `version`, `round`, `seconds`, `sites`, `clipped_sites` and any `blurred_sites`.
+    Its `loss`, `auroc`, `auprc` and
     `records` are the sites' evaluation of the model that the round started from, or else `None`. So is
     each of the study's `[metrics]`, under its name. `provenance` has the `evaluated_version`, each figure's
     number of `sites`, and the `errors` of the two areas. `wardround.export` writes the rows to other tools.

@@ -70,4 +70,6 @@ pub struct Trained {
     pub new_values: BTreeMap<String, Vec<u8>>,
     /// The trainer had learned that its time was up before it submitted.
     pub was_cut_short: bool,
+    /// The agent has [blurred](crate::Blur) a tensor of the update.
+    pub is_blurred: bool,
 }

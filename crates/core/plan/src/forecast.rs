@@ -4,6 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::classes::Class;
 use crate::clipping::Clipping;
 use crate::size::Size;
 
@@ -45,6 +46,19 @@ pub struct Forecast {
     pub reported: Option<Reported>,
     pub misfits: Misfits,
     pub backoff: Backoff,
+    pub outliers: Outliers,
+}
+
+/// What decides whether the bound on outliers is wide, or *tight*: just the signed factor above the rest of the sites.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outliers {
+    /// For how many more versions it is tight.
+    pub tight_versions: u8,
+    /// The rest counts as at least this class for `held_versions` more versions, since a bound had to give way to it.
+    pub held_rest: Class,
+    pub held_versions: u8,
+    /// The bound narrows no more until the next version: it has done so once, or a sum was opened under it.
+    pub is_settled: bool,
 }
 
 /// The norms of the whole updates in one sum, after clipping.
@@ -91,12 +105,14 @@ pub enum RepeatCause {
     Wrapped,
     TooCoarse,
     NoBound,
+    Outlier,
 }
 
 impl Forecast {
     /// A forecast that clips as an earlier sum did and knows nothing else, for a restored or migrated study.
     pub fn with_clipping(clipping: Clipping) -> Self {
-        Self { plan: Plan { clipping, ..Plan::default() }, ..Self::default() }
+        let outliers = Outliers { is_settled: clipping.bound.is_some(), ..Outliers::default() };
+        Self { plan: Plan { clipping, ..Plan::default() }, outliers, ..Self::default() }
     }
 }
 
@@ -105,6 +121,7 @@ impl fmt::Display for RepeatCause {
         f.write_str(match self {
             Self::NoMedian => "the median size of the updates had to be measured first",
             Self::NoBound => "an update was far larger than the others, and there was no bound yet to clip it to",
+            Self::Outlier => "an update was far larger than the others, and the bound was too wide to clip it",
             Self::UpdatesGrew => "the updates of several sites outgrew the learned bound",
             Self::BoundsFixed => {
                 "it would have clipped more than clip_norm allows, and a wider bound would expose a site that an \

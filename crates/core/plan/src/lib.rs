@@ -12,11 +12,11 @@ mod terms;
 mod weights;
 
 pub use clipping::{Clipping, Median};
-pub use forecast::{Backoff, Forecast, Misfits, Plan, RepeatCause, Reported, Span};
+pub use forecast::{Backoff, Forecast, Misfits, Outliers, Plan, RepeatCause, Reported, Span};
 pub use size::{LIFT, PieceSize, Size, power_of_two};
 pub use tensors::Tensors;
 pub use terms::{
-    BallotPart, ClipNorm, DEFAULT_PRECISION, Extent, Format, LIMIT_TOLERANCE, NamedSum, NoiseScale,
-    OptimizerKind, PRECISIONS, SMALL_MODEL, Terms,
+    BallotPart, ClipNorm, DEFAULT_OUTLIER_FACTOR, DEFAULT_PRECISION, Extent, Format, LIMIT_TOLERANCE,
+    NamedSum, NoiseScale, OUTLIER_FACTORS, OptimizerKind, PRECISIONS, SMALL_MODEL, Terms,
 };
 pub use weights::{LOPSIDED_RATIO, MAX_SITES, Weights, is_lopsided};

@@ -4,11 +4,19 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
+use crate::classes::Class;
+
 /// The `precision` of a study that signs none.
 pub const DEFAULT_PRECISION: f64 = 0.001;
 
 /// The values of `precision` that a study may sign. Below these, the rounding of an update to float32 would matter.
 pub const PRECISIONS: RangeInclusive<f64> = 1e-5..=0.3;
+
+/// The `outlier_factor` of a study that signs none. `journal/bug-one-site-reverses-the-step.md` has the measurements.
+pub const DEFAULT_OUTLIER_FACTOR: u32 = 4;
+
+/// The values of `outlier_factor` that a study may sign. Charters of releases up to 0.5.0 have the largest.
+pub const OUTLIER_FACTORS: RangeInclusive<u32> = 2..=45;
 
 /// The most values of a model in which all tensors have 64 bits.
 pub const SMALL_MODEL: usize = 100_000;
@@ -25,6 +33,8 @@ pub struct Terms {
     /// limit counts a tenth, so that statistics in large units do not drown out the weights.
     pub default_limit: f64,
     pub clip_norm: ClipNorm,
+    /// Under [`ClipNorm::Outliers`], an update that is over this many times as long as the rest is clipped.
+    pub outlier_factor: u32,
     /// The relative L2 error that each tensor's step may have.
     pub precision: f64,
     pub optimizer: OptimizerKind,
@@ -126,6 +136,7 @@ impl Terms {
             sums: Vec::new(),
             default_limit: limit,
             clip_norm: ClipNorm::default(),
+            outlier_factor: DEFAULT_OUTLIER_FACTOR,
             precision: DEFAULT_PRECISION,
             optimizer: OptimizerKind::Plain,
             exact_tensors: Vec::new(),
@@ -133,6 +144,12 @@ impl Terms {
             allows_dominant_site: false,
             ballot: None,
         }
+    }
+
+    /// The `outlier_factor` as the nearest number of size classes.
+    pub fn outlier_gap(&self) -> Class {
+        // Each class doubles the square of a size, and 7/5 is about half a class.
+        (u128::from(self.outlier_factor).pow(2) * 7 / 5).max(1).ilog2() as Class
     }
 }
 

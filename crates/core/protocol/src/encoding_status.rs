@@ -14,11 +14,18 @@ pub const RECENT_VERSIONS: u32 = 10;
 pub struct EncodingStatus {
     /// How many sites the last saved round clipped as outliers.
     pub clipped_sites: u32,
+    /// How many times as long as the rest an update may be, if the study clips outliers.
+    pub outlier_factor: Option<u32>,
     /// How many versions had such a site: in the whole study, and among the last [`RECENT_VERSIONS`].
     pub clipped_versions: u64,
     pub recently_clipped_versions: u32,
     /// The L2 norm to which that round clipped every update, if the charter asks for that.
     pub clip_norm: Option<f32>,
+    /// How many sites say that they blurred a tensor in that round, and how many versions had such a site.
+    #[serde(default)]
+    pub blurred_sites: u32,
+    #[serde(default)]
+    pub blurred_versions: u64,
     /// The length of that round's uploads.
     pub upload: Option<UploadSize>,
     pub repeated_rounds: u64,
@@ -46,6 +53,9 @@ impl EncodingStatus {
     pub fn describe_clipping(&self) -> Option<String> {
         self.upload?;
         let &Self { clipped_sites, clipped_versions, recently_clipped_versions, .. } = self;
+        let rule = self.outlier_factor.map_or(String::new(), |factor| {
+            format!(" An outlier is an update of over about {factor} times the rest, as outlier_factor says.")
+        });
         Some(match self.clip_norm {
             Some(norm) => {
                 format!("The last version scaled each update down to an L2 norm of at most {norm:.2e}.")
@@ -53,10 +63,22 @@ impl EncodingStatus {
             None if clipped_versions == 0 => "No site has been clipped.".into(),
             None => format!(
                 "The last version clipped {}. So far {} had an outlier, {recently_clipped_versions} of them \
-                 among the last {RECENT_VERSIONS}.",
+                 among the last {RECENT_VERSIONS}.{rule}",
                 counted(clipped_sites.into(), "site"),
                 counted(clipped_versions, "version"),
             ),
+        })
+    }
+
+    /// There is nothing to say until a site has blurred.
+    pub fn describe_blurring(&self) -> Option<String> {
+        (self.blurred_versions > 0).then(|| {
+            format!(
+                "In the last version {} blurred a tensor with few values, which adds noise of mean zero to the step. So far \
+                 {} had such a site.",
+                counted(self.blurred_sites.into(), "site"),
+                counted(self.blurred_versions, "version"),
+            )
         })
     }
 

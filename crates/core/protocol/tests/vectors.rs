@@ -51,6 +51,7 @@ fn vectors() -> BTreeMap<&'static str, String> {
         blur: Vec::new(),
         round_limits: Some(Default::default()),
         limits: UpdateLimits::uniform(1.0),
+        outlier_factor: 4,
         precision: 0.001,
         max_rounds: 100,
         privacy: None,

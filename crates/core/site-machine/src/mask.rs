@@ -170,7 +170,8 @@ impl Work {
     fn encode(self, format: &UploadFormat) -> Result<(Integers, Clipped), MaskError> {
         match self {
             Self::Planned { mut update, reporter, slot, ballot, mark_key, must_move } => {
-                let metrics = metric_row(&slot.fill(&reporter.words(update.trained.evaluation.as_ref())));
+                let words = reporter.words(update.trained.evaluation.as_ref());
+                let metrics = metric_row(&slot.fill(&words, update.trained.is_blurred));
                 let (encoding, contribution) = update.under(format);
                 let upload = encoding.encode(contribution);
                 update.base.check_reads()?;

@@ -67,6 +67,9 @@ pub struct Row {
     /// How many sites' updates were counted, and how many of those were scaled down.
     sites: usize,
     clipped_sites: u32,
+    /// How many of them blurred a tensor, if any did.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    blurred_sites: Option<u32>,
     /// This and `by_site` are about the model that the round started from, which is the version before the row's.
     #[serde(flatten)]
     pooled: Figures,
@@ -102,7 +105,20 @@ impl Row {
         let by_site =
             std::mem::take(&mut metrics.by_site).into_iter().map(|(site, own)| (site, own.into())).collect();
         let (study, pooled) = (study.clone(), SiteMetrics::from(metrics).into());
-        Some(Self { study, version, scored_version, round, seconds, sites, clipped_sites, pooled, by_site })
+        let blurred_sites =
+            if let Event::Saved { blurred_sites, .. } = *event { blurred_sites } else { None };
+        Some(Self {
+            study,
+            version,
+            scored_version,
+            round,
+            seconds,
+            sites,
+            clipped_sites,
+            blurred_sites,
+            pooled,
+            by_site,
+        })
     }
 }
 
@@ -127,6 +143,9 @@ impl fmt::Display for Row {
         write!(f, "{study}: {what} {version:<3} {seconds:>6.1} s  {sites} sites")?;
         if *clipped_sites > 0 {
             write!(f, "  ({clipped_sites} clipped)")?;
+        }
+        if let Some(blurred_sites) = self.blurred_sites {
+            write!(f, "  ({blurred_sites} blurred)")?;
         }
         if self.version.is_some() && !(pooled.to_string().is_empty() && self.by_site.is_empty()) {
             write!(f, "  version {} had:", version.saturating_sub(1))?;

@@ -26,6 +26,7 @@ pub fn describe(charter: &Charter) -> String {
         colluders,
         max_weight,
         limits: UpdateLimits { max_abs_update, by_name, clip_norm },
+        outlier_factor,
         precision,
         max_rounds,
         least_training_ms,
@@ -57,7 +58,7 @@ pub fn describe(charter: &Charter) -> String {
     let lopsided = if charter.forbids_lopsided_sums() { NO_LOPSIDED_SUM } else { "" };
     let teams = teams::describe(charter);
     let blur = describe_blur(blur);
-    let clipping = describe_clipping(*clip_norm, *colluders);
+    let clipping = describe_clipping(*clip_norm, *outlier_factor, *colluders);
     let by_name = by_name.iter().map(|(pattern, limit)| format!("{} by {limit}", pattern.escape_debug()));
     let exceptions = match Vec::from_iter(by_name).join("; ") {
         none if none.is_empty() => none,
@@ -330,11 +331,11 @@ fn describe_series(series: &Series) -> String {
 }
 
 /// An update's size is its L2 norm.
-fn describe_clipping(clip_norm: ClipNorm, colluders: u32) -> String {
+fn describe_clipping(clip_norm: ClipNorm, outlier_factor: u32, colluders: u32) -> String {
     match clip_norm {
         ClipNorm::Outliers => {
             format!(
-                "Up to {colluders} update(s) that are far larger than the rest are scaled down before averaging."
+                "Up to {colluders} update(s) that are over about {outlier_factor} times as large as the rest are scaled down before averaging."
             )
         }
         ClipNorm::Median { floor, ceiling } => {

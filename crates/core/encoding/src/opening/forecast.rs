@@ -5,7 +5,8 @@
 //! `journal/forecast.md` has the measurements behind the constants.
 
 use wardround_plan::{
-    Backoff, ClipNorm, Clipping, Forecast, LIFT, Misfits, Plan, Reported, Size, Span, Tensors, power_of_two,
+    Backoff, ClipNorm, Clipping, Forecast, LIFT, Misfits, Outliers, Plan, Reported, Size, Span, Tensors,
+    power_of_two,
 };
 
 use super::Opening;
@@ -77,13 +78,23 @@ impl Opening<'_> {
             }
             span.map(|span| self.with_headroom(tensor, span, backoff.level))
         };
+        let outliers = self.outliers_after_saving();
         let plan = Plan {
-            clipping: self.next_clipping(),
+            clipping: self.next_clipping(outliers),
             tensors: history.iter().enumerate().map(span).collect(),
             has_safe_widths: backoff.safe_versions > 0 || backoff.fine_versions > 0,
         };
         let reported = self.reported().or(self.forecast.reported);
-        Forecast { plan, history, idle_versions, doubted, reported, misfits: Misfits::default(), backoff }
+        Forecast {
+            plan,
+            history,
+            idle_versions,
+            doubted,
+            reported,
+            misfits: Misfits::default(),
+            backoff,
+            outliers,
+        }
     }
 
     /// Only sums that move a tensor push its history out. So one false mark or tiny step in a frozen tensor would keep
@@ -200,12 +211,12 @@ impl Opening<'_> {
         })
     }
 
-    fn next_clipping(&self) -> Clipping {
-        let (old, clip_norm) = (self.forecast.plan.clipping, self.encoding.terms.clip_norm);
+    fn next_clipping(&self, outliers: Outliers) -> Clipping {
+        let clip_norm = self.encoding.terms.clip_norm;
         // A median of next to zero would clip the next step to nothing, as after a warm-up that began at a learning rate of zero.
         let has_no_floor = matches!(clip_norm, ClipNorm::Median { floor: 0.0, .. });
         Clipping {
-            bound: if clip_norm == ClipNorm::Outliers { self.histogram.next_bound(old) } else { None },
+            bound: if clip_norm == ClipNorm::Outliers { self.next_bound(outliers) } else { None },
             median: Some(self.histogram.median()).filter(|median| median.class > 1 || !has_no_floor),
             is_fixed: false,
         }

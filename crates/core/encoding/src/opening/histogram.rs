@@ -5,10 +5,10 @@ use std::iter;
 use wardround_plan::classes::{Class, TOP_CLASS};
 use wardround_plan::{Clipping, Median};
 
-/// An outlier is more than this many classes, which is four times, above the other sites.
+/// A site within this many classes of the rest, which is four times, is no outlier unless a smaller factor is signed.
 const OUTLIER_GAP: Class = 4;
 
-/// The bound lies this many classes, which is 45 times, above the rest of the sites.
+/// A wide bound lies this many classes, which is 45 times, above the rest of the sites.
 const ROOM_TO_RISE: Class = 11;
 
 /// A site that is no outlier can rise by this many classes, which is sixteen times, within any bound.
@@ -74,16 +74,17 @@ impl Histogram {
         Median { class, position: (255 * (sites - 2 * below) / (2 * inside)) as u8 }
     }
 
-    /// Whether `bound` clipped more sites than the charter allows, or one that is not far beyond the rest.
-    pub fn is_clipped_unfairly(&self, bound: Class) -> bool {
+    /// Whether `bound` clipped more sites than the charter allows, or one that is not far beyond the rest. `gap` is the signed
+    /// factor, in classes. Without it only their number counts.
+    pub fn is_clipped_unfairly(&self, bound: Class, gap: Option<Class>) -> bool {
         let outliers = self.above(bound);
-        outliers > self.tolerated
-            || outliers > 0 && self.largest_without(outliers - 1) <= self.rest() + OUTLIER_GAP
+        let is_near = |gap: Class| self.largest_without(outliers - 1) <= self.rest() + gap.min(OUTLIER_GAP);
+        outliers > self.tolerated || outliers > 0 && gap.is_some_and(is_near)
     }
 
-    /// The bound that suits these reports. It falls by only one class a version, so that large sites which take turns do
+    /// The wide bound that suits these reports. It falls by only one class a version, so that large sites which take turns do
     /// not outgrow it again and again.
-    pub fn next_bound(&self, old: Clipping) -> Option<Class> {
+    pub fn wide_bound(&self, old: Clipping) -> Option<Class> {
         let rest = self.rest();
         if rest == 0 {
             return old.bound;
@@ -93,13 +94,8 @@ impl Histogram {
         Some((rest + ROOM_TO_RISE).max(largest_inlier + LEAST_ROOM_TO_RISE).max(least).min(TOP_CLASS))
     }
 
-    /// The bound for a study that has none yet. Sites that have hardly moved say nothing of what is usual.
-    pub fn first_bound(&self) -> Option<Class> {
-        self.next_bound(Clipping::default()).filter(|_| self.rest() > 1)
-    }
-
     /// The class of the *rest*: the largest site once the tolerated number is set aside.
-    fn rest(&self) -> Class {
+    pub fn rest(&self) -> Class {
         self.largest_without(self.tolerated)
     }
 }

@@ -1,5 +1,6 @@
 //! The coordinator's side. It decides from the size reports alone whether a sum may be opened, and then decodes and judges it.
 
+mod bound;
 mod decode;
 mod forecast;
 mod histogram;
@@ -9,7 +10,7 @@ mod verdict;
 pub use decode::{Array, Decoded};
 pub(crate) use forecast::HEADROOM;
 pub use verdict::Accepted;
-use wardround_plan::{ClipNorm, Forecast, RepeatCause, Weights, is_lopsided};
+use wardround_plan::{Forecast, RepeatCause, Weights, is_lopsided};
 use wardround_proofs::Layout;
 
 use crate::absence;
@@ -95,12 +96,13 @@ impl Encoding {
         } else if let Some(exposure) = self.exposure(&trainers, opening.histogram.movers() as usize, resting)
         {
             Review::KeepClosed(exposure)
-        } else if let Some(next) = opening.with_first_bound() {
-            Review::Repeat(Repeat { cause: RepeatCause::NoBound, next })
+        } else if let Some(repeat) = opening.repeat_for_outlier() {
+            Review::Repeat(repeat)
         } else if let Some(next) = opening.after_jump() {
             Review::Repeat(Repeat { cause: RepeatCause::SizeJumped, next })
         } else {
             opening.forecast.plan.clipping.is_fixed |= opening.outliers() > 0;
+            opening.forecast.outliers.is_settled = true;
             Review::Open(opening)
         }
     }
@@ -152,43 +154,5 @@ impl Opening<'_> {
     /// The counted share of the cohort's weight. A sum of sites with no weight is all zeros, and any share will do for it.
     fn share(&self) -> f64 {
         self.encoding.cohort.share(self.counted.total.max(1))
-    }
-
-    /// The forecast for another attempt, if this one had no bound yet and the one that it has learned would clip a site.
-    ///
-    /// The safe widths mark that attempt, so that there is only one. The ledger takes its bound away again if a sum without
-    /// any has been opened on this model.
-    fn with_first_bound(&self) -> Option<Forecast> {
-        let plan = &self.forecast.plan;
-        if self.encoding.terms.clip_norm != ClipNorm::Outliers
-            || plan.clipping.bound.is_some()
-            || plan.has_safe_widths
-        {
-            return None;
-        }
-        let bound = self.histogram.first_bound().filter(|&bound| self.histogram.above(bound) > 0)?;
-        let mut next = self.forecast.clone();
-        (next.plan.clipping.bound, next.plan.has_safe_widths) = (Some(bound), true);
-        Some(next)
-    }
-
-    /// A bound never narrows within a version, so these repeats come to an end unless it is fixed.
-    fn repeat_for_clipping(&self) -> Option<Repeat> {
-        let has_no_median = self.encoding.clip() == Some(0.0);
-        if !has_no_median && !self.histogram.is_clipped_unfairly(self.encoding.outlier_class) {
-            return None;
-        }
-        let mut next = self.forecast.clone();
-        let cause = if has_no_median {
-            next.plan.clipping.median = Some(self.histogram.median());
-            RepeatCause::NoMedian
-        } else if next.plan.clipping.is_fixed {
-            RepeatCause::BoundsFixed
-        } else {
-            next.plan.clipping.bound = self.histogram.next_bound(next.plan.clipping);
-            next.plan.has_safe_widths = true;
-            RepeatCause::UpdatesGrew
-        };
-        Some(Repeat { cause, next })
     }
 }

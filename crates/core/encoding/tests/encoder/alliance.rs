@@ -102,6 +102,12 @@ impl Alliance {
         self
     }
 
+    /// With the largest `outlier_factor`, under which one honest site may be far larger than the rest.
+    pub fn lenient(mut self) -> Self {
+        self.terms.outlier_factor = *wardround_plan::OUTLIER_FACTORS.end();
+        self
+    }
+
     pub fn encoding(&self) -> Encoding {
         Encoding::new(&self.terms, &self.forecast.plan, Weights::of(self.weights.iter().copied())).unwrap()
     }

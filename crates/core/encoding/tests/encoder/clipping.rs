@@ -1,10 +1,10 @@
 //! Who is clipped, and when the size reports keep a sum closed.
 
 use wardround_encoding::{Exposure, Review, bytes_of};
-use wardround_plan::RepeatCause::{BoundsFixed, NoMedian, UpdatesGrew};
+use wardround_plan::RepeatCause::{BoundsFixed, NoMedian, Outlier, UpdatesGrew};
 use wardround_plan::{ClipNorm, Clipping, Forecast};
 
-use crate::alliance::{Alliance, LENGTHS, Saved, Task, UNEVEN};
+use crate::alliance::{Alliance, LENGTHS, Saved, Task, UNEVEN, norm};
 
 fn settled() -> Alliance {
     let mut alliance = Alliance::new(&UNEVEN, &LENGTHS, 1.0);
@@ -22,7 +22,7 @@ fn clipped_sites(saved: &Saved) -> Vec<usize> {
 
 #[test]
 fn only_a_site_that_is_far_beyond_the_rest_is_clipped() {
-    let mut alliance = settled();
+    let mut alliance = settled().lenient();
     assert!(clipped_sites(&alliance.run(1, |task, _| if task.site == 3 { 4e-3 } else { 1e-4 })).is_empty());
     let saved = alliance.run(3, with_outlier);
     assert_eq!(clipped_sites(&saved), [3]);
@@ -55,8 +55,9 @@ fn once_an_opened_sum_has_clipped_a_site_the_bound_stays_until_the_root_lets_it_
 
 #[test]
 fn a_misfit_keeps_the_bound_that_its_sum_clipped_at_and_a_saved_version_frees_it() {
-    for size in [1e-9, 3e-3] {
-        let mut alliance = settled();
+    let mut tight = settled();
+    tight.run(1, with_outlier);
+    for (mut alliance, size) in [(settled().lenient(), 1e-9), (settled().lenient(), 3e-3), (tight, 1e-9)] {
         let bound = alliance.encoding().bound();
         let trainers =
             alliance.trainers(|task, tensor| if tensor == 1 { size } else { with_outlier(task, tensor) });
@@ -70,9 +71,12 @@ fn a_misfit_keeps_the_bound_that_its_sum_clipped_at_and_a_saved_version_frees_it
 
 #[test]
 fn a_study_that_retraces_its_steps_clips_them_alike() {
-    for (then, clipped) in [(0.1, vec![3]), (4e-3, vec![])] {
+    for (then, clipped) in [(0.1, vec![3]), (4e-3, vec![3]), (3e-4, vec![])] {
         let size = |task: Task, _| if task.site == 3 { then } else { 1e-4 };
-        let first = settled().run(1, size);
+        let mut once = settled();
+        once.run(1, size);
+        once.version = 4;
+        let first = once.run(1, size);
         let mut again = Alliance::new(&UNEVEN, &LENGTHS, 1.0);
         again.run(3, |_, _| 2e-5);
         again.forecast =
@@ -150,7 +154,7 @@ fn a_site_that_is_broken_from_the_start_is_clipped_in_the_first_version_too() {
 #[test]
 fn a_first_round_is_not_repeated_for_sites_that_later_rounds_would_not_clip() {
     for weights in federations() {
-        for (clip_norm, large) in [(ClipNorm::Outliers, 4e-3), (ClipNorm::None, 0.3)] {
+        for (clip_norm, large) in [(ClipNorm::Outliers, 3.5e-4), (ClipNorm::None, 0.3)] {
             let mut alliance = Alliance::new(&weights, &LENGTHS, 1.0);
             alliance.terms.clip_norm = clip_norm;
             let saved = alliance.run(1, |task, _| *[1e-4, large, 1e-5, 0.0].get(task.site).unwrap_or(&1e-4));
@@ -168,4 +172,60 @@ fn a_first_round_that_may_have_no_bound_is_repeated_only_once() {
     assert!(alliance.attempt(0, &trainers, &|_, _, _| ()).is_err());
     alliance.forecast.plan.clipping = alliance.forecast.plan.clipping.retracing(Clipping::default());
     assert!(alliance.attempt(1, &trainers, &|_, _, _| ()).is_ok());
+}
+
+/// Every update halves in two versions. The first site sends its own times -30 whenever `is_hostile`.
+#[test]
+fn one_site_of_twelve_never_reverses_a_step_and_costs_few_repeats_by_coming_and_going() {
+    for (period, phase, repeats) in [(1, 0, 1), (2, 0, 1), (18, 3, 2)] {
+        let is_hostile = |version: u64| version % period == phase;
+        let mut alliance = Alliance::new(&[100; 12], &[1000], 1.0).sized(crate::alliance::Size::Small);
+        for _ in 0..24 {
+            let honest = alliance.trainers(|task, _| 1e-2 * 0.7f64.powi(task.version as i32));
+            let usual =
+                (1..12).map(|site| honest(Task { version: alliance.version, attempt: 0, site }).concat());
+            let usual =
+                usual.reduce(|sum, it| sum.iter().zip(it).map(|(sum, it)| sum + it).collect()).unwrap();
+            let saved = alliance.save(|task| {
+                let times = if task.site == 0 && is_hostile(task.version) { -30.0 } else { 1.0 };
+                vec![honest(task)[0].iter().map(|&it| f64::from((times * it) as f32)).collect()]
+            });
+            assert!(saved.mean[0].iter().zip(&usual).map(|(ours, theirs)| ours * theirs).sum::<f64>() > 0.0);
+        }
+        alliance.assert_accurate(repeats);
+    }
+}
+
+#[test]
+fn an_outlier_is_clipped_to_the_signed_factor_and_the_bound_widens_again_once_it_is_gone() {
+    for factor in [2, 4, 16] {
+        let mut alliance = settled();
+        alliance.terms.outlier_factor = factor;
+        let trainers = alliance.trainers(|task, _| if task.site == 3 { 4e-3 } else { 1e-4 });
+        let usual = norm(trainers(Task { version: 4, attempt: 0, site: 0 }).concat().into_iter());
+        assert_eq!(clipped_sites(&alliance.save(trainers)), [3]);
+        assert!((1.0..1.5).contains(&(alliance.encoding().bound() / usual / f64::from(factor))));
+        alliance.run(16, |_, _| 1e-4);
+        alliance.run(1, |_, _| 8e-4);
+        assert_eq!(alliance.repeats, [(4, Outlier)]);
+    }
+}
+
+/// Two sums that clipped the site differently would show its update.
+#[test]
+fn an_outlier_that_appears_after_a_lost_sum_is_clipped_only_from_the_next_version_on() {
+    let mut alliance = settled();
+    alliance.forecast = alliance.run(1, |_, _| 1e-4).if_lost;
+    let size = |task: Task, _| if task.site == 3 { 2e-3 } else { 1e-4 };
+    assert_eq!([(); 2].map(|()| clipped_sites(&alliance.run(1, size))), [vec![], vec![3]]);
+}
+
+/// The second largest site is well above the third, which set the bound.
+#[test]
+fn one_site_cannot_stop_a_study_by_staying_just_above_a_fixed_bound() {
+    let mut alliance = settled();
+    alliance.run(1, with_outlier);
+    alliance.forecast = alliance.run(1, with_outlier).if_lost;
+    let saved = alliance.run(1, |task, _| [1e-4, 1e-4, 3e-4, 7e-4, 1e-4, 1e-4][task.site]);
+    assert_eq!(clipped_sites(&saved), [3]);
 }

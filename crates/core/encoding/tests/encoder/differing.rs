@@ -46,9 +46,9 @@ fn owners_of_heads_take_turns_and_frozen_tensors_stay() {
 }
 
 #[test]
-fn the_main_hospital_is_not_clipped() {
+fn the_main_hospital_is_not_clipped_under_a_large_factor() {
     for (weights, main, others) in [(&[6000, 1, 1][..], 5e-4, 1e-3), (&[6000, 6, 6, 6], 3e-4, 1e-5)] {
-        let mut alliance = small_model(weights, &LENGTHS, 1.0);
+        let mut alliance = small_model(weights, &LENGTHS, 1.0).lenient();
         alliance.terms.allows_dominant_site = true;
         assert_eq!(by_turns(&mut alliance, 6, 0, |task, _| if task.site == 0 { main } else { others }), 0);
         alliance.assert_accurate(0);
@@ -71,7 +71,7 @@ fn statistics_in_large_units_neither_coarsen_the_weights_nor_hide_a_broken_train
         |task: Task, tensor| [if task.site == 0 && task.version > 2 { 0.1 } else { 1e-6 }, 1e4][tensor];
     assert_eq!(by_turns(&mut alliance, 5, 0, size), 3);
     assert!(norm(alliance.run(1, size).step[0].iter().copied()) < 0.02);
-    alliance.assert_accurate(0);
+    alliance.assert_accurate(1);
 }
 
 /// Nothing moves in the first version. Its median of zero must not clip the second to nothing.

@@ -22,9 +22,12 @@ fn a_broken_trainer_is_clipped_only_if_it_is_far_out_and_costs_at_most_one_repea
             [1e-6, 3e-8, 1e-6, 3e-4, 1e-4][tensor]
                 * if task.site == 3 && task.version > 2 { times } else { 1.0 }
         };
-        let mut alliance = alliance(12, size, &LONG_TENSORS, 1.0);
-        assert_eq!(outliers(&mut alliance, 60, scale), if times == 500.0 { 58 } else { 0 });
-        alliance.assert_accurate(usize::from(size == Large));
+        let mut lenient = alliance(12, size, &LONG_TENSORS, 1.0).lenient();
+        assert_eq!(outliers(&mut lenient, 60, scale), if times == 500.0 { 58 } else { 0 });
+        lenient.assert_accurate(usize::from(size == Large));
+        let mut usual = alliance(12, size, &LONG_TENSORS, 1.0);
+        assert_eq!(outliers(&mut usual, 20, scale), 18);
+        usual.assert_accurate(1 + usize::from(size == Large));
     }
 }
 
@@ -61,9 +64,12 @@ fn a_hostile_trainer_cannot_lean_on_an_honest_giant() {
         1 if task.version.is_multiple_of(15) => 300e-4,
         _ => 1e-4,
     };
-    let mut alliance = alliance(8, Small, &LONG_TENSORS, 4.0);
-    alliance.run(45, scale);
-    alliance.assert_accurate(0);
+    // Under the default factor the giant is an outlier itself, so each visit of a second one costs a repeat.
+    let new = || alliance(8, Small, &LONG_TENSORS, 4.0);
+    for (mut alliance, repeats) in [(new().lenient(), 0), (new(), 4)] {
+        alliance.run(45, scale);
+        alliance.assert_accurate(repeats);
+    }
 }
 
 #[test]
@@ -92,6 +98,7 @@ fn a_tensor_that_only_an_outlier_moves_is_accurate() {
             _ => 1e-4 * f64::from(tensor != 1),
         });
         assert!(saved.outliers() == 1 && saved.mean[1].iter().all(|&it| it != 0.0));
+        assert_eq!(alliance.repeats.remove(0), (3, wardround_plan::RepeatCause::Outlier));
         alliance.assert_accurate(if step > 1e-10 { 1 } else { 2 });
     }
 }

@@ -49,19 +49,25 @@ fn any_provable_upload_leaves_the_step_accurate_and_the_repeats_few() {
 
 #[test]
 fn a_site_that_wraps_a_sum_whenever_it_can_buys_ever_fewer_repeats() {
-    let mut alliance = Alliance::new(&UNEVEN, &[1100, 1200], 1.0);
-    let trainers = alliance.trainers(|_, _| 1e-4);
-    for _ in 0..200 {
-        let is_safe = alliance.forecast.plan.has_safe_widths;
-        alliance.save_with(&trainers, |task, encoding, sent| {
-            if !is_safe && task.attempt == 0 {
-                spike(encoding, UNEVEN[0], sent, task.version);
-            }
-        });
+    let new = || Alliance::new(&UNEVEN, &[1100, 1200], 1.0);
+    // Under the default factor it also has the bound tightened, once that has widened again.
+    for (mut alliance, most_tightenings) in [(new().lenient(), 0), (new(), 4)] {
+        let trainers = alliance.trainers(|_, _| 1e-4);
+        for _ in 0..200 {
+            let is_safe = alliance.forecast.plan.has_safe_widths;
+            alliance.save_with(&trainers, |task, encoding, sent| {
+                if !is_safe && task.attempt == 0 {
+                    spike(encoding, UNEVEN[0], sent, task.version);
+                }
+            });
+        }
+        assert_eq!(alliance.repeats.remove(0), (1, RepeatCause::NoBound));
+        assert!(
+            alliance.repeats.extract_if(.., |it| it.1 == RepeatCause::Outlier).count() <= most_tightenings
+        );
+        assert!(alliance.repeats.len() > 3 && alliance.repeats.iter().all(|it| it.1 == RepeatCause::Wrapped));
+        alliance.assert_accurate(8);
     }
-    assert_eq!(alliance.repeats.remove(0), (1, RepeatCause::NoBound));
-    assert!(alliance.repeats.len() > 3 && alliance.repeats.iter().all(|it| it.1 == RepeatCause::Wrapped));
-    alliance.assert_accurate(8);
 }
 
 #[test]

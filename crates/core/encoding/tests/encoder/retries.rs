@@ -51,6 +51,10 @@ fn assert_sent_alike(site: usize, trainers: impl Fn(Task) -> Update, first: &Enc
 fn open_and_lose(alliance: &mut Alliance, trainers: impl Fn(Task) -> Update) -> Encoding {
     let encoding = alliance.encoding();
     match alliance.attempt(0, &trainers, &|_, _, _| ()) {
+        Err(RepeatCause::Outlier) => {
+            alliance.repeats.clear();
+            return open_and_lose(alliance, trainers);
+        }
         Ok(saved) => alliance.forecast = saved.if_lost,
         Err(cause) => assert_eq!((cause, alliance.repeats.drain(..).len()), (RepeatCause::Wrapped, 1)),
     }
@@ -82,10 +86,14 @@ fn restore(alliance: &mut Alliance) {
 }
 
 #[test]
-fn one_site_that_grows_is_counted_or_clipped_but_causes_no_repeat() {
-    for (factor, clipped) in [(4.0, 0), (40.0, 0), (100.0, 1), (1e4, 1)] {
+fn one_site_that_grows_is_counted_or_clipped_and_causes_a_repeat_only_to_tighten_the_bound() {
+    for (factor, clipped, clipped_if_lenient) in [(4.0, 0, 0), (40.0, 1, 0), (100.0, 1, 1), (1e4, 1, 1)] {
+        let trainers = honest(|site, _| if site == 7 { factor } else { 1.0 });
         let mut alliance = settled(12, Small, ClipNorm::Outliers);
-        assert_eq!(alliance.save(honest(|site, _| if site == 7 { factor } else { 1.0 })).outliers(), clipped);
+        assert_eq!(alliance.save(&trainers).outliers(), clipped);
+        alliance.assert_accurate(clipped);
+        let mut alliance = settled(12, Small, ClipNorm::Outliers).lenient();
+        assert_eq!(alliance.save(&trainers).outliers(), clipped_if_lenient);
         alliance.assert_accurate(0);
     }
 }
@@ -114,6 +122,8 @@ fn two_opened_sums_differ_by_rounding_alone() {
         update
     };
     let mut alliance = settled(8, Large, ClipNorm::Outliers);
+    assert_eq!(alliance.attempt(0, &trainers, &|_, _, _| ()).err(), Some(RepeatCause::Outlier));
+    alliance.repeats.clear();
     let first = alliance.encoding();
     let alike = |_, encoding: &Encoding, _: &mut Sent| {
         (0..8).for_each(|site| assert_sent_alike(site, trainers, &first, encoding))
@@ -126,10 +136,13 @@ fn two_opened_sums_differ_by_rounding_alone() {
 /// The first sum is lost. The next may follow a restore, or have a site that wraps a tensor, or be too coarse.
 #[test]
 fn an_outlier_is_clipped_alike_in_every_opened_sum() {
-    for (is_restored, owner, fall) in
-        [(true, 1.0, 1.0), (false, 100.0, 1.0), (true, 100.0, 1.0), (false, 1.0, 1e-4)]
+    let cases = [(true, 1.0, 1.0), (false, 100.0, 1.0), (true, 100.0, 1.0), (false, 1.0, 1e-4)];
+    for ((is_restored, owner, fall), is_lenient) in cases.into_iter().flat_map(|it| [(it, true), (it, false)])
     {
-        let mut alliance = settled(8, Large, ClipNorm::Outliers);
+        let alliance = settled(8, Large, ClipNorm::Outliers);
+        // Under a tight bound, an owner that grew as much would be a second outlier.
+        let (mut alliance, owner) =
+            if is_lenient { (alliance.lenient(), owner) } else { (alliance, f64::min(owner, 10.0)) };
         let first = open_and_lose(&mut alliance, with_outlier(|_, _| 1.0));
         if is_restored {
             restore(&mut alliance);

@@ -276,6 +276,7 @@ pub struct NewVersion {
     pub forecast: Forecast,
     pub clipped_sites: u32,
     pub clip_norm: Option<f32>,
+    pub blurred_sites: u32,
     pub zeroed_variances: u64,
     pub upload: UploadSize,
     pub metrics: Option<Metrics>,

@@ -66,7 +66,10 @@ impl Calibration {
         }
     }
 
-    pub fn note_saved(&mut self, &NewVersion { clipped_sites, clip_norm, upload, .. }: &NewVersion) {
+    pub fn note_saved(
+        &mut self,
+        &NewVersion { clipped_sites, blurred_sites, clip_norm, upload, .. }: &NewVersion,
+    ) {
         let has_clipped = clipped_sites > 0;
         self.recently_clipped = (2 * self.recently_clipped + u32::from(has_clipped)) % (1 << RECENT_VERSIONS);
         self.status = EncodingStatus {
@@ -74,6 +77,8 @@ impl Calibration {
             clipped_versions: self.status.clipped_versions + u64::from(has_clipped),
             recently_clipped_versions: self.recently_clipped.count_ones(),
             clip_norm,
+            blurred_sites,
+            blurred_versions: self.status.blurred_versions + u64::from(blurred_sites > 0),
             upload: Some(upload),
             ..self.status
         };

@@ -14,7 +14,7 @@ fn a_step_that_is_repeated_after_a_scoring_round_is_clipped_as_it_was() {
     let mut rig = long_study(5, 5, |charter| charter.scores_last = true);
     let first_time = clip_the_outlier(&mut rig);
     rig.updates.clear();
-    rig.update = 1e-3;
+    rig.update = 3e-4;
     set_rounds(&mut rig, 4);
     assert!(saves(&mut rig, &[60; 5], 0..5) && saves(&mut rig, &[60; 5], 0..5));
     deal(&mut rig, &[60; 5]);
@@ -66,6 +66,7 @@ fn a_step_of_zeros_on_only_one_pass_does_not_free_the_bound() {
             save_zeros(&mut rig);
         }
         rig.updates.insert(OUTLIER, 0.5);
+        assert!(!saves(&mut rig, &[60; 5], 0..5), "this round only tightens the bound");
         let first_time = clipping_of_next_round(&mut rig);
         rig.seal_with(0..5);
         assert!(matches!(rig.conclude(), Decision::Save(new) if new.clipped_sites == 1));
@@ -88,6 +89,7 @@ fn clip_the_outlier_and(rig: &mut Rig, second_round: impl FnOnce(&mut Rig)) -> C
     rig.update = 1e-4;
     assert!(saves(rig, &[60; 5], 0..5));
     rig.updates.insert(OUTLIER, 0.5);
+    assert!(!saves(rig, &[60; 5], 0..5), "this round only tightens the bound");
     let clipping = rig.ledger.study().unwrap().forecast().plan.clipping;
     assert!(clipping.bound.is_some());
     second_round(rig);

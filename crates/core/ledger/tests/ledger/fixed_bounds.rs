@@ -84,6 +84,8 @@ fn after_a_lost_sum_that_clipped_the_outlier(sites: usize, quorum: usize) -> Rig
     rig.update = 1e-4;
     retry(&mut rig, sites);
     rig.updates.insert(OUTLIER, 0.5);
+    // This round only tightens the bound.
+    retry(&mut rig, sites);
     rig.seal_with(0..sites);
     let opening = rig.send_confirmations(0..sites).review_reports();
     rig.order(opening);

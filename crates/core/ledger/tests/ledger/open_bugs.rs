@@ -94,6 +94,7 @@ fn a_study_goes_on_by_itself_if_all_updates_grow_after_a_lost_sum_that_clipped_a
     rig.update = 1e-4;
     assert!(saves(&mut rig, &[60; 5], 0..5));
     rig.updates.insert(3, 0.5);
+    assert!(!saves(&mut rig, &[60; 5], 0..5), "this round only tightens the bound");
     lose_a_sum(&mut rig, &[60; 5], 0..5);
     rig.update = 0.1;
     let is_saved = (0..6).any(|_| saves(&mut rig, &[60; 5], 0..5));

@@ -104,6 +104,9 @@ fn a_light_site_beyond_its_bound_is_never_saved_whether_it_proves_its_boost_or_h
     for boost in [1.1, 20.0] {
         let mut rig = with_a_learned_bound();
         rig.updates.insert(0, 0.5);
+        // This round only tightens the bound.
+        rig.seal_with(0..INVITED);
+        rig.conclude();
         rig.play_until(Stage::Deal);
         for site in 0..INVITED {
             let deal = rig.deal(site, |dealing| dealing.weight = if site == 0 { 1 } else { 100 });

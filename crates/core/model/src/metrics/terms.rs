@@ -79,7 +79,7 @@ const MOST_CELLS: usize = 2_500;
 const RESERVED: [&str; 10] =
     ["study", "version", "round", "seconds", "sites", "clipped_sites", "loss", "auroc", "auprc", "records"];
 /// Further columns of a history. Earlier releases signed studies with these names, so only a new charter is refused for them.
-const RESERVED_SINCE_0_5: [&str; 3] = ["provenance", "by_site", "scored_version"];
+const RESERVED_SINCE_0_5: [&str; 4] = ["provenance", "by_site", "scored_version", "blurred_sites"];
 
 impl MetricTerms {
     /// The words that the named metrics add to an upload.

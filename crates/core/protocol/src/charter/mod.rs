@@ -61,6 +61,8 @@ pub struct Charter {
     pub max_weight: u32,
     /// How far one site may move the model in one round.
     pub limits: UpdateLimits,
+    /// If the limits clip outliers: how many times as long as the rest an update may be.
+    pub outlier_factor: u32,
     /// The relative error that the encoding may cause in each tensor's step. A larger one makes uploads and downloads smaller.
     pub precision: f64,
     /// The most versions that the study may save. The more sums there are, the more they reveal of each site.
@@ -156,6 +158,12 @@ impl Charter {
         self.accepted_risks.contains(&risk)
     }
 
+    /// The `outlier_factor`, unless the study clips in another way or not at all.
+    pub fn factor_for_outliers(&self) -> Option<u32> {
+        (self.limits.clip_norm == wardround_plan::ClipNorm::Outliers && self.privacy.is_none())
+            .then_some(self.outlier_factor)
+    }
+
     pub fn blur(&self) -> Blur<'_> {
         Blur { patterns: &self.blur, limits: &self.limits }
     }
@@ -192,7 +200,13 @@ impl Charter {
         let terms = averaged.terms(&self.limits, self.precision, &self.hyperparameters.optimizer);
         let sums = self.sums.arrays(self.copies(layout).array());
         let ballot = self.best.as_ref().map(|_| wardround_model::Ballot::PART);
-        Terms { sums, ballot, allows_dominant_site: !self.forbids_lopsided_sums(), ..terms }
+        Terms {
+            sums,
+            ballot,
+            outlier_factor: self.outlier_factor,
+            allows_dominant_site: !self.forbids_lopsided_sums(),
+            ..terms
+        }
     }
 
     /// The same for a scoring round, whose uploads have no tensors and no named sums.

@@ -20,6 +20,8 @@ const MAX_SHOWN_SITES: usize = 16;
 pub struct MetricSlot {
     index: usize,
     slots: usize,
+    /// Whether the row ends with a word that is 1 if the site has blurred a tensor.
+    has_blur_mark: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
@@ -93,7 +95,7 @@ impl Charter {
     /// It follows from the signed terms alone, so no coordinator can give a site a slot of its own.
     pub fn metric_slot(&self, site: &Name) -> MetricSlot {
         let index = self.shown_sites.iter().position(|shown| shown == site).map_or(0, |index| 1 + index);
-        MetricSlot { index, slots: 1 + self.shown_sites.len() }
+        MetricSlot { index, slots: 1 + self.shown_sites.len(), has_blur_mark: self.has_blur_mark() }
     }
 
     /// Reads the sum of the metrics of the sites that have these `weights`. `None` if there is nothing to show.
@@ -130,7 +132,17 @@ impl Charter {
 
     /// The length of an upload's row of metrics.
     pub(crate) fn metric_words(&self) -> usize {
-        (1 + self.shown_sites.len()) * self.slot_words()
+        (1 + self.shown_sites.len()) * self.slot_words() + usize::from(self.has_blur_mark())
+    }
+
+    /// How many of so many `sites` have blurred a tensor, given the sum of their rows of metrics. No proof covers that word,
+    /// so nothing may depend on it.
+    pub fn blurred_sites(&self, words: &[u32], sites: usize) -> u32 {
+        words.last().filter(|_| self.has_blur_mark()).map_or(0, |&count| count.min(sites as u32))
+    }
+
+    fn has_blur_mark(&self) -> bool {
+        !self.blur.is_empty()
     }
 
     fn slot_words(&self) -> usize {
@@ -140,9 +152,10 @@ impl Charter {
 
 impl MetricSlot {
     /// The whole row, with these words in this slot.
-    pub fn fill(self, words: &[u32]) -> Vec<u32> {
+    pub fn fill(self, words: &[u32], has_blurred: bool) -> Vec<u32> {
         let mut row = vec![0; self.slots * words.len()];
         row[self.index * words.len()..][..words.len()].copy_from_slice(words);
+        row.extend(self.has_blur_mark.then_some(u32::from(has_blurred)));
         row
     }
 }

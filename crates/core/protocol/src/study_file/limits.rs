@@ -33,6 +33,8 @@ pub enum BadLimits {
     ClipNorm,
     #[error("clip_norm_range applies only to clip_norm = \"median\"; set that, or remove the range")]
     RangeWithoutMedian,
+    #[error("outlier_factor applies only to clip_norm = \"outliers\", without [privacy]; remove it")]
+    FactorWithoutOutliers,
 }
 
 impl StudyFile {
@@ -51,6 +53,9 @@ impl StudyFile {
             return Err(BadLimits::TooManyPatterns);
         }
         let clip_norm = self.clip_norm.as_ref().map(read_clip_norm).transpose()?.unwrap_or_default();
+        if self.outlier_factor.is_some() && (clip_norm != ClipNorm::Outliers || self.privacy.is_some()) {
+            return Err(BadLimits::FactorWithoutOutliers);
+        }
         let clip_norm = match (clip_norm, self.clip_norm_range) {
             (ClipNorm::Median { .. }, Some([floor, ceiling])) => ClipNorm::Median { floor, ceiling },
             (_, Some(_)) => return Err(BadLimits::RangeWithoutMedian),

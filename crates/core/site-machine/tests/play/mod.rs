@@ -99,6 +99,7 @@ impl Play {
             blur: Vec::new(),
             round_limits: Some(Default::default()),
             limits: UpdateLimits::uniform(1.0),
+            outlier_factor: 4,
             precision: 0.001,
             max_rounds: 100,
             privacy: None,

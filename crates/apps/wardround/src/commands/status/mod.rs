@@ -187,6 +187,7 @@ fn describe(status: &Status) -> String {
         ("best", status.best.as_ref().map(ToString::to_string)),
         ("privacy", status.privacy.as_ref().map(privacy)),
         ("clipping", status.encoding.describe_clipping()),
+        ("blurring", status.encoding.describe_blurring()),
         ("repeats", status.encoding.describe_repeats()),
         ("uploads", status.encoding.describe_uploads()),
         ("sites", Some(sites(status))),

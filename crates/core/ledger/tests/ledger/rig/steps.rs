@@ -177,6 +177,7 @@ impl Rig {
             "version": Version { number, hash: Digest::of(&number.to_le_bytes()), bytes: 1 },
             "forecast": wardround_plan::Forecast::default(),
             "clipped_sites": 0,
+            "blurred_sites": 0,
             "zeroed_variances": 0,
             "upload": { "bytes": 0, "parameters": 0 },
             "storing_nodes": boot_ids(&[0, 1]),

@@ -46,6 +46,7 @@ impl OldCharter {
             colluders: old.colluders,
             max_weight: old.max_weight,
             limits: old.limits,
+            outlier_factor: *wardround_plan::OUTLIER_FACTORS.end(),
             precision: old.precision,
             max_rounds: old.max_rounds,
             least_training_ms: old.least_training_ms,
