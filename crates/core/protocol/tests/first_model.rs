@@ -345,3 +345,19 @@ fn only_tensors_that_are_not_averaged_may_hold_infinity() {
 fn an_empty_list_of_trainable_tensors_is_refused() {
     assert!(sign_vectors(&[("w", 1.0)], &[], "trainable = []").unwrap_err().contains("would train nothing"));
 }
+
+#[test]
+fn a_revision_keeps_the_factor_for_outliers_and_adds_no_optimizer_to_tensors_of_unknown_role() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("first"), model(&["a", "b"])).unwrap();
+    let file = |keys: &str| {
+        _ = first_model(folder.path(), "first", &format!("accepted_risks = ['changing_sites']\n{keys}"));
+        StudyFile::load(&folder.path().join("study.toml")).unwrap()
+    };
+    let old = file("outlier_factor = 45").define(Time(0)).unwrap().charter;
+    let revise =
+        |keys| file(keys).define_revision(&old, Default::default(), Time(1)).map_err(|it| it.to_string());
+    assert_eq!(revise("precision = 0.01").unwrap().charter.outlier_factor, 45);
+    assert!(revise("optimizer.name = 'FedAvgM'").unwrap_err().contains("buffers = "));
+    assert!(revise("optimizer.name = 'FedAvgM'\nbuffers = []").is_ok());
+}

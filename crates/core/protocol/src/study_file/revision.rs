@@ -40,6 +40,7 @@ impl StudyFile {
         let Definition { charter, settings, first_model } = file.define_study(now)?;
         let expected_training_ms = settings.expected_training_ms;
         let mut charter = Charter {
+            outlier_factor: file.outlier_factor.unwrap_or(old.outlier_factor),
             tensors: old.tensors.clone(),
             local_from: old.local_from.clone(),
             privacy: old.privacy,
@@ -70,6 +71,14 @@ impl StudyFile {
         charter.check_revision_of(old)?;
         let definition = Definition { charter, settings, first_model };
         definition.check_accuracy()?;
+        // The first model's notes cannot change, so a study is asked for them only if it is revised to depend on them.
+        let new = &definition.charter;
+        if new.has_server_optimizer() && !old.has_server_optimizer() || new.blur != old.blur {
+            file.check_declarations(&definition)?;
+        }
+        if new.needs_noted_ties() && !old.needs_noted_ties() {
+            file.check_new_tensors(&definition)?;
+        }
         Ok(definition)
     }
 }
