@@ -1,6 +1,6 @@
 # A blurred loss can be further off than its stated error
 
-**This bug is open** if the sites' losses have both signs, or if one is dozens of times the others. It is fixed for other losses.
+**It is fixed** in release 0.6.0, which [weighs each loss by the site's public weight](bug-blurred-counts.md). The rest of this page describes the earlier releases.
 
 **Who found it.** An independent test of the clients (ZB10).
 
@@ -24,6 +24,6 @@ So we modelled a further total, of the size of each loss times the reach of its 
 
 The strict bound always held, but it leaks in the very cases that need it. If one of several like sites has a negative loss, the total of the sizes less the total of the losses is twice that site's own. It also makes every honest study's error two to ten times as wide.
 
-**The tests** are `test_a_loss_reaches_its_target_only_beyond_what_the_blur_of_its_records_may_have_done` in [`test_figures.py`](../python/tests/test_figures.py), and the expected failure after it.
+**The test** is `test_a_loss_is_exact_whether_or_not_counts_are_blurred_and_so_reaches_a_close_target` in [`test_figures.py`](../python/tests/test_figures.py).
 
 **The cost.** A target is reached later. The error is 18% of the loss in that study, and 0.7% with 100,000 records at 100 sites. A small study needs `exact_metrics = true` for a close target.

@@ -1815,3 +1815,7 @@ The notes and the watch by which an agent for a series guessed at another's run 
 | A stop in mid-round, in `test_same_model.py` | It lets the round finish | The expected failures for a low quorum now pass. **After `--now`, or if the agents have ended, the last version is refused.** Tests that only need a study to end pass `--now`. |
 | `late_sites.rs`, `rejected_sums.rs` and the liveness tests | Lopsided weights stand in for the retry rule | They demand progress from any healthy quorum, which is stricter. |
 | The scenarios' root, which signed waivers | Deleted | Nothing needs it. |
+## A loss that the blur does not move
+
+`test_a_loss_reaches_its_target_only_beyond_what_the_blur_of_its_records_may_have_done` demanded that a blurred loss of 0.501 miss a target of 0.53, because of its stated error. That error is gone.
+It and the expected failure on losses that cancel became `test_a_loss_is_exact_whether_or_not_counts_are_blurred_and_so_reaches_a_close_target`, which demands the loss to 1e-12.

@@ -309,3 +309,35 @@ def test_scores_stand_beside_the_version_that_they_describe(page, scripted):
         expect(search(page, words)).to_have_text([re.compile(scores)], timeout=30_000)
     rows = scripted.attempt("metrics --kit operator").stdout
     assert re.search(r"version 2 .* version 1 had:  loss 1\.2500", rows), rows
+
+
+def test_each_blurred_count_and_rate_is_within_an_error_that_is_stated_wherever_it_is_shown(page, scripted):
+    report = "task.report(alarms=30, sensitivity=np.arange(20) < 14, table=[40, 50])"
+    scripted.open(f"{SMALL_STEPS}\n{report}\ntask.evaluate(loss=0.123456, records=20)", samples=[100] * 4)
+    scripted.play(
+        1, metrics={"alarms": "sum", "sensitivity": "mean", "table": {"kind": "histogram", "shape": [2]}}
+    )
+    metrics = scripted.status()["metrics"]
+    named, errors = metrics["named"], metrics["provenance"]["errors"]
+    rate = named["sensitivity"]["mean"]
+    shown = {
+        "alarms": named["alarms"]["sum"]["value"],
+        "sensitivity": rate["value"],
+        "records": metrics["records"],
+    }
+    shown |= {"sensitivity:records": rate["records"], "table": named["table"]["histogram"]["counts"][1]}
+    truth = {"alarms": 120, "sensitivity": 0.7, "records": 80, "sensitivity:records": 80, "table": 200}
+    assert all(abs(shown[name] - true) <= errors[name] < true for name, true in truth.items()), metrics
+
+    alarms = f"{shown['alarms']:.0f} ± {errors['alarms']:.0f}"
+    for line in "status", "metrics":
+        text = scripted.attempt(f"{line} --kit operator", check=True).stdout
+        assert f"alarms {alarms}" in text and re.search(
+            r"sensitivity [\d.]+ ± 0\.\d+.*\] ± \d+ each", text, re.S
+        )
+    scripted.start("dashboard", command("dashboard --kit operator"))
+    page.goto(wait_for(lambda: links(scripted), "the dashboard")[0])
+    expect(page.locator("#metrics tbody tr")).to_contain_text([alarms, " ± 0.", " each"])
+    expect(search(page, "kind:saved")).to_contain_text(
+        [f"records {shown['records']} ± {errors['records']:.0f}"]
+    )

@@ -9,7 +9,6 @@ import pytest
 
 import wardround
 from alliance import SMALLEST_STUDY
-from known_issue import known_issue, promise
 from scripted import SMALL_STEPS, Scripted
 
 # In the first round the risks lie close together, and the true AUROC is 1. In the second, site 0 is very
@@ -125,22 +124,15 @@ for task in wardround.connect(samples=100):
 
 
 @pytest.mark.parametrize("exact", [False, True])
-def test_a_loss_reaches_its_target_only_beyond_what_the_blur_of_its_records_may_have_done(scripted, exact):
-    scripted.open(f"{SMALL_STEPS}\ntask.evaluate(loss=0.2512345 + site / 4, records=60)")
-    scripted.play(1, target={"loss": 0.53}, exact_metrics=exact)
+def test_a_loss_is_exact_whether_or_not_counts_are_blurred_and_so_reaches_a_close_target(scripted, exact):
+    """The losses cancel if they are weighted by their records, and not by the weights of the sites."""
+    scripted.open(
+        f"{SMALL_STEPS}\ntask.evaluate(loss=(site - 1) * 2**0.5, records=10**6)", samples=[10, 20, 30]
+    )
+    scripted.play(1, target={"loss": 0.4715}, exact_metrics=exact)
     status = scripted.status()
-    error = status["metrics"]["provenance"]["errors"].get("loss", 1e-12)
-    assert abs(status["metrics"]["loss"] - 0.5012345) <= error
-    assert status["target_reached_by"] == (0 if exact else None)
-
-
-@known_issue("blurred-loss")
-def test_a_blurred_loss_is_within_its_stated_error_if_the_sites_losses_cancel(scripted):
-    scripted.open(f"{SMALL_STEPS}\ntask.evaluate(loss=(site - 1) * 2**0.5, records=10**6)")
-    scripted.play(1)
-    metrics = scripted.status()["metrics"]
-    loss, error = metrics["loss"], metrics["provenance"]["errors"]["loss"]
-    promise(abs(loss) <= error, f"a loss of 0 is shown as {loss}, with an error of {error}")
+    assert status["metrics"]["loss"] == pytest.approx(0 if exact else 2**0.5 / 3, abs=1e-12)
+    assert "loss" not in status["metrics"]["provenance"]["errors"] and status["target_reached_by"] == 0
 
 
 # The true loss is 0.7.

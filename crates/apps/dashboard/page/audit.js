@@ -1,6 +1,6 @@
 // The audit log, searched from the newest line backwards.
 
-import { byId, count, dot, duration, fill, html, table, words } from "./dom.js";
+import { byId, count, dot, duration, fill, html, margin, table, words } from "./dom.js";
 
 const PAGE_LINES = 25;
 const TONES = { saved: "healthy", accepted: "ready", aborted: "critical", refused: "warning", voided: "warning", convicted: "barred" };
@@ -89,7 +89,7 @@ function details(object) {
     if (typeof value === "object" && !Array.isArray(value)) return details(value);
     const [label, text] = plain(name, value);
     const shortened = /^[0-9a-f]{64}/.test(text) ? html("span", { title: text }, text.slice(0, 10)) : text;
-    return [html("span", { className: "field" }, html("small", {}, `${label} `), shortened), " "];
+    return [html("span", { className: "field" }, html("small", {}, `${label} `), shortened, margin(object, name.replace("_millionths", ""))), " "];
   });
 }
 

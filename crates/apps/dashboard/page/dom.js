@@ -33,3 +33,10 @@ export function duration(ms) {
 }
 
 export const bytes = (number) => `${count(Math.floor(number / 1e9))} GB`;
+
+/** The most by which a figure is off, rounded up, or nothing if it is exact. */
+export function margin({ provenance }, name, unit = "") {
+  const error = Object.hasOwn(provenance?.errors ?? {}, name) && provenance.errors[name];
+  if (!error) return "";
+  return ` ± ${Number.isInteger(error) ? count(error) : Number((error * 1.005).toPrecision(3))}${unit}`;
+}

@@ -1,7 +1,7 @@
 // The study so far: its key figures, learning curves and round times, and who is counted how often.
 
 import { Chart, integers, numbers, times } from "./chart.js";
-import { byId, byName, count, duration, fill, html, note, table } from "./dom.js";
+import { byId, byName, count, duration, fill, html, margin, note, table } from "./dom.js";
 
 const LEAST_BARS = 12;
 const MOST_ROWS = 6;
@@ -48,7 +48,7 @@ export function drawFigures({ status, nodes, history }) {
     // Sites send no metrics in a study with differential privacy.
     status.privacy
       ? figure("Epsilon spent", status.privacy.epsilon_spent.toFixed(2), `of ${status.privacy.terms.epsilon}, for the ${status.privacy.terms.unit}`)
-      : figure("AUROC", hasAuroc ? auroc.toFixed(3) : "–", describeSource(status.metrics, "auroc") ?? "pooled"),
+      : figure("AUROC", hasAuroc ? auroc.toFixed(3) : "–", [hasAuroc && margin(status.metrics, "auroc").trim(), describeSource(status.metrics, "auroc") ?? "pooled"].filter(Boolean).join(", ")),
     figure("Time per version", saved.length ? duration(perVersionMs) : "–", running ? `${duration(perVersionMs * (status.rounds - status.version))} to go` : ""),
     figure("Nodes up", nodes.filter((node) => node.answers).length, `of ${nodes.length}, ${status.leader ? `node ${status.leader} leads` : "no leader"}`),
     ...(status.stretch ? [figure("Stretch", status.stretch.toFixed(2), describeTimeSpent(status.time_spent))] : []),
@@ -71,7 +71,7 @@ export function drawMetrics({ status, history }) {
   if (String([...choice.options].map((option) => option.value)) !== String(names)) {
     choice.replaceChildren(...names.map((name) => html("option", {}, name)));
   }
-  fill("metrics", table(["Name", "Value", "Source"], names.map((name) => [name, describeFigure(named[name], status.metrics.provenance?.hidden?.includes(name)), describeSource(status.metrics, name) ?? ""]), ""));
+  fill("metrics", table(["Name", "Value", "Source"], names.map((name) => [name, describeFigure(named[name], status.metrics.provenance?.hidden?.includes(name)) + describeError(status.metrics, name), describeSource(status.metrics, name) ?? ""]), ""));
   const [name, figure] = [choice.value, named[choice.value]];
   const counts = figure?.histogram?.counts ?? figure?.feature?.histogram;
   const points = history.curve.filter((point) => Object.hasOwn(point.named, name)).map((point) => [stepOf(point.version), point.named[name]]);
@@ -98,6 +98,12 @@ function describeSource(metrics, name) {
   return `version ${count(evaluated_version)}, ${count(sites[name])} of ${count(counted_sites)} sites`;
 }
 
+function describeError(metrics, name) {
+  const counts = metrics.named[name]?.histogram?.counts;
+  if (counts?.length > MOST_COUNTS) return margin(metrics, `${name}:records`, " records");
+  return margin(metrics, name, counts ? " each" : "");
+}
+
 /** A hidden count is null. */
 function describeHidden(counts) {
   const hidden = counts.filter((records) => records === null).length;
@@ -106,7 +112,7 @@ function describeHidden(counts) {
 
 function describeFigure(figure, isHidden) {
   if (isHidden) return "Withheld, because it could reveal a few records or one site";
-  if (!figure) return "Withheld, because too few sites reported it, or only some took it from training";
+  if (!figure) return "Withheld, because too few sites reported it";
   const short = (value) => (value === null ? "hidden" : Number.isInteger(value) ? count(value) : String(Number(value.toPrecision(4))));
   const { sum, mean, histogram, feature } = figure;
   if (feature) return `count ${count(feature.count)}, mean ${short(feature.mean)}, variance ${short(feature.variance)}${describeHidden(feature.histogram)}`;

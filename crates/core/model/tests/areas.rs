@@ -142,8 +142,13 @@ fn records(rng: &mut SmallRng, count: usize, prevalence: f64, score: impl Fn(f64
 
 fn words(site: usize, records: &[Record]) -> Vec<u32> {
     let (terms, secret) = (MetricTerms { exact: true, ..MetricTerms::default() }, [site as u8; 32]);
-    let reporter =
-        Reporter { terms, honest_sites: 2, site_secret: secret.into(), round_secret: secret.into() };
+    let reporter = Reporter {
+        terms,
+        honest_sites: 2,
+        weight: 0,
+        site_secret: secret.into(),
+        round_secret: secret.into(),
+    };
     words_of(&reporter, records)
 }
 
@@ -164,7 +169,10 @@ fn pool_blurred(sites: &[Vec<Record>], study: usize, round: usize) -> Metrics {
     let words = |(site, records): (usize, &Vec<Record>)| {
         let (site_secret, round_secret) =
             (secret(format!("{study} {site}")), secret(format!("{site} in {round}")));
-        words_of(&Reporter { terms: terms.clone(), honest_sites: 2, site_secret, round_secret }, records)
+        words_of(
+            &Reporter { terms: terms.clone(), honest_sites: 2, weight: 0, site_secret, round_secret },
+            records,
+        )
     };
     read(&terms, sites.iter().enumerate().map(words).collect())
 }

@@ -160,7 +160,12 @@ impl Figures {
     fn write_numbers(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let provenance = self.provenance.as_ref();
         let scores = [("loss", self.loss), ("AUROC", self.auroc), ("AUPRC", self.auprc)];
-        let scores = scores.into_iter().filter_map(|(name, score)| describe_score(name, score, provenance));
+        let scores = scores.into_iter().filter_map(|(name, score)| {
+            // A loss is printed with four decimals, which its rounding at the sites does not reach.
+            let error = provenance.and_then(|it| it.errors.get("loss")).filter(|&&it| it > 1e-6);
+            let error = score.and(error).filter(|_| name == "loss").map(|_| margin("loss", "", provenance));
+            Some(describe_score(name, score, provenance)? + &error.unwrap_or_default())
+        });
         scores.chain(self.describe_named(false)).try_for_each(|text| write!(f, "  {text}"))
     }
 
@@ -186,9 +191,18 @@ impl fmt::Display for Figures {
 /// A named metric and its figure, for people.
 pub fn describe(name: &str, figure: Option<&Figure>, provenance: Option<&Provenance>) -> String {
     match figure {
-        Some(figure) => format!("{name} {figure}{}", missing_sites(name, provenance)),
+        Some(figure) => {
+            let error = match figure {
+                Figure::Histogram { counts, .. } if counts.len() > Figure::MOST_COUNTS_SHOWN => {
+                    margin(&format!("{name}:records"), " records", provenance)
+                }
+                Figure::Histogram { .. } => margin(name, " each", provenance),
+                _ => margin(name, "", provenance),
+            };
+            format!("{name} {figure}{error}{}", missing_sites(name, provenance))
+        }
         None if is_hidden(name, provenance) => format!("{name} {HIDDEN}"),
-        None => format!("{name} withheld (too few sites reported it, or only some took it from training)"),
+        None => format!("{name} withheld (too few sites reported it)"),
     }
 }
 
@@ -205,6 +219,14 @@ pub fn describe_score(label: &str, score: Option<f64>, provenance: Option<&Prove
     let is_plain = score == 0.0 || (0.01..1e6).contains(&score.abs());
     let number = if is_plain { format!("{score:.4}") } else { short_figure(score) };
     Some(format!("{label} {number}{}", missing_sites(&name, provenance)))
+}
+
+/// The most by which a figure is off, or nothing if it is exact.
+pub fn margin(name: &str, unit: &str, provenance: Option<&Provenance>) -> String {
+    let error = provenance.and_then(|it| it.errors.get(name));
+    // `short_figure` has four decimals from 0.01 on, and rounds to the nearest.
+    let rounded_up = |error: f64| if error < 0.01 { error * 1.0005 } else { (error * 1e4).ceil() / 1e4 };
+    error.map_or(String::new(), |&error| format!(" ± {}{unit}", short_figure(rounded_up(error))))
 }
 
 const HIDDEN: &str = "withheld (it could reveal a few records or one site)";

@@ -9,7 +9,11 @@
 //! twice that. A count that wobbles stays in one or two bands, and so cannot be averaged.
 
 use super::Measurement;
+use super::blur_errors::{Moved, coarse, most_shift};
 use super::limbs::COUNT_LIMIT;
+
+/// A loss that is a rate of errors is rounded to a multiple of this.
+pub(super) const LOSS_GRID: f64 = 1.0 / (1 << 20) as f64;
 
 /// One site's secret shifts.
 #[derive(Clone, Copy)]
@@ -36,36 +40,57 @@ impl Blur<'_> {
     }
 
     /// A sum that is a whole number is taken for a count.
-    pub fn sum(self, sum: f64) -> f64 {
-        match whole_total(sum, 1)
-            .filter(|count| self.secret.is_some() && (0.0..COUNT_LIMIT as f64).contains(count))
-        {
-            Some(count) => self.count(0, count as u64) as f64,
-            None => sum,
+    pub fn sum(self, sum: f64) -> (f64, Moved) {
+        match whole_total(sum, 1).filter(|count| (0.0..COUNT_LIMIT as f64).contains(count)) {
+            _ if self.secret.is_none() => (sum, Moved::default()),
+            Some(count) => (self.count(0, count as u64) as f64, Moved { counts: 1, ..Moved::default() }),
+            None => (sum, Moved { size: coarse((-sum).max(0.0)), ..Moved::default() }),
         }
     }
 
     /// A mean and its number of records. A column of two values, such as the hits and misses of an accuracy, is blurred as
-    /// two counts. Any other mean keeps its value.
-    pub fn mean(self, measurement: &Measurement) -> Measurement {
+    /// two counts. Any other mean keeps its value. `weight` is the site's own, which is public.
+    pub fn mean(self, measurement: &Measurement, weight: u32) -> (Measurement, Moved) {
         let &Measurement { value, records, .. } = measurement;
+        let reach = |value: f64, blurred: u64| value.abs() * most_shift(blurred as f64, 1.0);
+        let other = |size: f64| Moved { counts: 0, others: 1, size: coarse(size) };
         if self.secret.is_none() {
-            return measurement.clone();
+            return (measurement.clone(), Moved::default());
         }
         if let Some([(high, hits), (low, misses)]) = two_values(measurement) {
             let (hits, misses) = (self.count(0, hits), self.count(1, misses));
             let value = (high * hits as f64 + low * misses as f64) / (hits + misses).max(1) as f64;
             let modes = Some(vec![(high, hits), (low, misses)]);
-            return Measurement { value, records: hits + misses, modes, ..Measurement::default() };
+            let moved = match (high, low) {
+                (1.0, 0.0) => Moved { counts: 1, ..Moved::default() },
+                _ => other(reach(high, hits) + reach(low, misses)),
+            };
+            return (Measurement { value, records: hits + misses, modes, ..Measurement::default() }, moved);
         }
-        let blurred = self.count(0, records);
+        let (blurred, is_whole) = (self.count(0, records), whole_total(value, records).is_some());
+        // Nothing is left to hide.
+        if records == u64::from(weight) && !is_whole {
+            return (measurement.clone(), Moved::default());
+        }
+        let moved = other(reach(value, blurred) + if is_whole { 0.5 } else { 0.0 });
         // A whole total stays whole. Its fraction would otherwise have the site's number of records as its denominator,
         // and so could be told from the other sites' in the sum.
-        let value = match whole_total(value, records) {
-            Some(_) if blurred > 0 => (value * blurred as f64).round() / blurred as f64,
-            _ => value,
-        };
-        Measurement { value, records: blurred, ..Measurement::default() }
+        let value =
+            if is_whole && blurred > 0 { (value * blurred as f64).round() / blurred as f64 } else { value };
+        (Measurement { value, records: blurred, ..Measurement::default() }, moved)
+    }
+
+    /// The loss, and what it is weighted by. A blurred number of records would make the pooled loss inexact, so the site's
+    /// public `weight` takes its place if it has one. A rate of errors is rounded, lest its denominator show the records.
+    pub fn loss(self, &Measurement { value, records, .. }: &Measurement, weight: u32) -> (f64, u64, Moved) {
+        let is_rounded = self.secret.is_some() && whole_total(value, records).is_some();
+        let sent = if is_rounded { (value / LOSS_GRID).round() * LOSS_GRID } else { value };
+        let (others, blurred) = (u32::from(sent != value), self.count(0, records));
+        if self.secret.is_some() && weight > 0 {
+            return (sent, weight.into(), Moved { counts: 0, others, size: weight.into() });
+        }
+        let size = self.secret.map_or(0.0, |_| coarse(sent.abs() * most_shift(blurred as f64, 1.0)));
+        (sent, blurred, Moved { counts: 1, others, size })
     }
 
     fn draw(self, secret: &[u8; 32], purpose: &str) -> u64 {
@@ -114,15 +139,4 @@ pub(super) fn whole_total(mean: f64, records: u64) -> Option<f64> {
     let cap = if in_float32(mean) == mean { 1e-4 } else { 2e-6 };
     let is_near = (total - total.round()).abs() <= (1e-6 * total.abs()).min(cap);
     (is_near || in_float32(total.round() / records as f64) == mean).then_some(total.round())
-}
-
-/// How far the blurred numbers of records may have moved a pooled loss, by giving its sites other weights.
-///
-/// That depends on how much the sites' own losses differ, which nobody may learn. This is 3.5 standard deviations for
-/// losses that scatter by as much as their mean.
-pub(super) fn error_of_loss(loss: f64, records: u64, sites: u32) -> f64 {
-    let (records, sites) = (records as f64, f64::from(sites));
-    // Sites of one size have the most blur in all.
-    let reach = (records / sites).sqrt() + 2.0;
-    3.5 * loss.abs() * (sites * reach * (reach + 1.0) / 3.0).sqrt() / records
 }

@@ -6,7 +6,7 @@ use std::fmt;
 use super::limbs::{COUNT_LIMIT, VALUE_LIMIT};
 use super::scores::{self, Scores};
 use super::terms::{HEAD_WORDS, MEAN_WORDS};
-use super::{Measurement, MetricKind, MetricTerms, OwnFigure};
+use super::{Measurement, MetricKind, MetricTerms, OwnFigure, blur_errors};
 
 /// One site's measurements. They leave the site only inside the masked sum. The default has measured nothing.
 #[derive(Clone, Default, PartialEq)]
@@ -32,7 +32,7 @@ pub enum EvaluationError {
 
 impl Evaluation {
     /// The words of the loss and the scores, which every upload has. Those of the named metrics follow them.
-    pub const WORDS: usize = HEAD_WORDS + MEAN_WORDS + Self::SCORE_WORDS;
+    pub const WORDS: usize = HEAD_WORDS + MEAN_WORDS + blur_errors::WORDS + Self::SCORE_WORDS;
     pub(super) const SCORE_WORDS: usize = HEAD_WORDS + scores::WORDS;
 
     /// An evaluation on `records` records, with the mean of their losses if it was measured.
@@ -70,19 +70,12 @@ impl Evaluation {
     }
 
     /// Sets one of the metrics that `terms` name, unless the site has no records for it.
-    /// Under the name `loss`, it only notes from which step the loss came.
     pub fn report(
         &mut self,
         terms: &MetricTerms,
         name: String,
         measurement: Measurement,
     ) -> Result<(), EvaluationError> {
-        if name == "loss" && measurement.is_from_training.is_some() {
-            if let Some(loss) = &mut self.loss {
-                loss.is_from_training = measurement.is_from_training;
-            }
-            return Ok(());
-        }
         let Some(kind) = terms.named.get(&name) else {
             return Err(EvaluationError::Undeclared(name));
         };

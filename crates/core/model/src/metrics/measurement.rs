@@ -18,9 +18,6 @@ pub struct Measurement {
     /// the value of most records, if there is one. It is `None` if the trainer has not seen the records' values.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub modes: Option<Vec<(f64, u64)>>,
-    /// Set by a connector that takes metrics from both steps of a round.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub is_from_training: Option<bool>,
 }
 
 /// The positive records, and then the negative ones.

@@ -5,6 +5,7 @@
 
 mod ballot;
 mod blur;
+mod blur_errors;
 mod blurred_areas;
 mod disclosure;
 mod evaluation;

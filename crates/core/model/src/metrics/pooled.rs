@@ -20,7 +20,7 @@ pub struct Metrics {
     /// Each metric that the charter names. It is `None` if too few sites reported it, or if it is hidden.
     #[serde(default)]
     pub named: BTreeMap<String, Option<Figure>>,
-    /// The mean over records. Figures that were migrated from format 6 have neither this nor the provenance.
+    /// The mean over records, or by the sites' weights if counts are blurred. Figures that were migrated from format 6 have neither this nor the provenance.
     pub loss: Option<f64>,
     pub provenance: Option<Provenance>,
     /// The own figures of the sites that have consented to that. Those sites are in none of the figures above.
@@ -48,7 +48,8 @@ pub struct Provenance {
     pub counted_sites: u32,
     /// How many of them are in each figure that is shown, by its name. The names include `loss`, `auroc` and `auprc`.
     pub sites: BTreeMap<String, u32>,
-    /// How far the binning of the scores and the blur can have moved `auroc` and `auprc`. It is given for a withheld figure too.
+    /// The most by which a figure is off, unless it is exact. A histogram's holds for each cell. `records` and `NAME:records`
+    /// are for the numbers of records. An area has one even if it is withheld, and its part for the blur is not strict.
     pub errors: BTreeMap<String, f64>,
     /// Whether each site blurred its counts first. That moves a figure by up to about its sampling error.
     pub blurred: bool,
@@ -122,7 +123,7 @@ impl Metrics {
             return;
         };
         provenance.sites.remove(name);
-        provenance.errors.remove(name);
+        provenance.errors.retain(|figure, _| figure.strip_suffix(":records").unwrap_or(figure) != name);
         provenance.hidden.insert(name.into());
         match name {
             "loss" => (self.loss, self.loss_millionths) = (None, None),
@@ -136,6 +137,7 @@ impl Metrics {
         // They are those of the loss, or else of the scores.
         if self.loss().is_none() {
             (self.sites, self.records) = (0, 0);
+            self.provenance.iter_mut().for_each(|it| _ = it.errors.remove("records"));
         }
     }
 
@@ -198,6 +200,9 @@ impl From<Metrics> for SiteMetrics {
 }
 
 impl Figure {
+    /// A histogram with more cells is printed as its total.
+    pub const MOST_COUNTS_SHOWN: usize = 25;
+
     /// The one number of a sum or a mean.
     pub fn value(&self) -> Option<f64> {
         match *self {
@@ -219,10 +224,9 @@ impl Figure {
 
 impl fmt::Display for Figure {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        const MOST_COUNTS_SHOWN: usize = 25;
         match self {
             Self::Sum { value } | Self::Mean { value, .. } => f.write_str(&short(*value)),
-            Self::Histogram { counts, .. } if counts.len() > MOST_COUNTS_SHOWN => {
+            Self::Histogram { counts, .. } if counts.len() > Self::MOST_COUNTS_SHOWN => {
                 let shown: u128 = counts.iter().flatten().copied().map(u128::from).sum();
                 write!(f, "{shown} in {} cells", counts.iter().flatten().count())?;
                 match counts.iter().filter(|count| count.is_none()).count() {

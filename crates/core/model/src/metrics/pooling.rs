@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use super::blur::error_of_loss;
+use super::blur::LOSS_GRID;
+use super::blur_errors::{most_shift, of_mean};
 use super::pooled::MILLION;
 use super::scores::{Areas, Estimate};
 use super::tally::{Part, Tally};
-use super::terms::{HEAD_WORDS, ORIGIN_UNIT};
+use super::terms::HEAD_WORDS;
 use super::{
     Disclosure, Evaluation, Figure, MetricKind, MetricTerms, Metrics, Provenance, SiteMetrics, disclosure,
 };
@@ -50,7 +51,9 @@ impl Pooling<'_> {
         if loss.is_none() && scores.is_none() && self.terms.named.is_empty() {
             return None;
         }
-        let mean_loss = loss.as_ref().and_then(|(_, loss)| Some(loss.total?.value / loss.records? as f64));
+        let loss = loss.filter(|(_, loss)| weight_of_loss(loss) >= 1.0);
+        let mean_loss = loss.as_ref().and_then(|(_, loss)| Some(loss.total?.value / weight_of_loss(loss)));
+        let moved_loss = loss.as_ref().map(|(_, loss)| loss.moved).unwrap_or_default();
 
         let mut tallies = Vec::new();
         tallies.extend(
@@ -84,7 +87,12 @@ impl Pooling<'_> {
             }
             provenance.sites.insert(name.into(), sites);
             match named.get_mut(name) {
-                Some(figure) => *figure = draft.figure(),
+                Some(figure) => {
+                    *figure = draft.figure();
+                    if let Some(figure) = figure.as_ref().filter(|_| provenance.blurred) {
+                        draft.tally.moved.note_errors(name, figure, sites, &mut provenance.errors);
+                    }
+                }
                 None => extent = extent.or(Some((sites, draft.tally.records?))),
             }
         }
@@ -92,8 +100,17 @@ impl Pooling<'_> {
             scores.map_or([None; 2], |(_, areas)| self.areas(&areas, &mut provenance));
         let (sites, records) = extent.unwrap_or_default();
         let loss = mean_loss.filter(|_| provenance.sites.contains_key("loss"));
-        if let Some(loss) = loss.filter(|_| !self.terms.exact && !has_consent) {
-            *provenance.errors.entry("loss".into()).or_default() += error_of_loss(loss, records, sites);
+        if let Some(loss) = loss.filter(|_| provenance.blurred) {
+            let mut error = if moved_loss.others > 0 { LOSS_GRID / 2.0 } else { 0.0 };
+            if moved_loss.counts > 0 && !has_consent {
+                error += of_mean(loss, records as f64, sites.into(), moved_loss.size, false);
+            }
+            provenance.errors.extend((error > 0.0).then(|| ("loss".into(), error)));
+        }
+        if provenance.blurred && sites > 0 {
+            // Without a loss, they are those of the two classes.
+            let counts = if loss.is_some() { sites } else { 2 * sites };
+            provenance.errors.insert("records".into(), most_shift(records as f64, counts.into()));
         }
         let loss_millionths =
             loss.filter(|loss| (0.0..1e13).contains(loss)).map(|loss| (loss * MILLION).round() as u64);
@@ -152,11 +169,18 @@ impl Provenance {
     }
 }
 
+/// What the total of the sites' losses is to be divided by.
+fn weight_of_loss(loss: &Tally) -> f64 {
+    if loss.moved.counts > 0 { loss.records.unwrap_or(0) as f64 } else { loss.moved.size }
+}
+
 /// A loss may be a rate of errors, so it is judged as a mean is. But a model can be perfect at some sites or at all, and
 /// must then still reach its target. So a loss needs to be above 0 at only two sites, and exactly 0 or 1 is no empty cell.
 fn as_a_loss(loss: Tally, sites: u32) -> Tally {
-    let total = match loss.total {
-        Some(Part { sites: 1, .. }) | None => loss.total,
+    // The total is by the sites' weights, which need not be their records.
+    let share = loss.records.unwrap_or(0) as f64 / weight_of_loss(&loss);
+    let total = match loss.total.map(|it| Part { value: it.value * share, ..it }) {
+        total @ (Some(Part { sites: 1, .. }) | None) => total,
         Some(Part { value, .. }) if value == 0.0 || Some(value) == loss.records.map(|it| it as f64) => None,
         Some(Part { value, .. }) => Some(Part { value, sites }),
     };
@@ -164,12 +188,8 @@ fn as_a_loss(loss: Tally, sites: u32) -> Tally {
 }
 
 /// How many sites have records for a metric, and its words after the head. `None` if they are too few, or if a site
-/// has covered the words with random ones, whose two first are almost never equal and small. It is also `None`
-/// if some sites took the metric from evaluation and others from training.
+/// has covered the words with random ones, whose two first are almost never equal and small.
 fn open(words: &[u32], expected: RangeInclusive<u32>) -> Option<(u32, &[u32])> {
-    let (head, rest) = words.split_first_chunk::<HEAD_WORDS>()?;
-    let ([sites, again], [evaluating, training]) =
-        (head.map(|it| it % ORIGIN_UNIT), head.map(|it| it / ORIGIN_UNIT));
-    let has_one_origin = evaluating.min(training) == 0 && evaluating.max(training) <= sites;
-    (sites == again && has_one_origin && expected.contains(&sites)).then_some((sites, rest))
+    let (&[sites, again], rest) = words.split_first_chunk::<HEAD_WORDS>()?;
+    (sites == again && expected.contains(&sites)).then_some((sites, rest))
 }

@@ -1,5 +1,6 @@
 //! One metric as the sum of the sites' words has it. Only the node that unmasks sees this, and it is never stored.
 
+use super::blur_errors::Moved;
 use super::limbs::{self, SQUARES_WORDS, TOTAL_WORDS, UNIT_BITS};
 use super::{MetricKind, Metrics, unusual};
 
@@ -19,6 +20,7 @@ pub(super) struct Tally {
     /// It is 0 unless this is a feature.
     pub variance: f64,
     pub cells: Vec<Part<u64>>,
+    pub moved: Moved,
 }
 
 /// A pooled number, and how many sites added anything but 0 to it.
@@ -55,6 +57,9 @@ impl Tally {
             }
             tally.total = Some(Part { value, sites: adding_sites });
         }
+        if let MetricKind::Sum | MetricKind::Mean = kind {
+            tally.moved = Moved::read(words)?;
+        }
         tally.cells = (0..kind.cells()).map(|_| Part::read_cell(words)).collect::<Option<_>>()?;
         if let MetricKind::Histogram { .. } = kind {
             tally.records = Some(tally.cells.iter().fold(0, |all, cell| cell.value.saturating_add(all)));
@@ -84,6 +89,7 @@ impl Tally {
             has_small_constant_site: false,
             variance: 0.0,
             cells: Vec::new(),
+            moved: Moved::default(),
         }
     }
 }

@@ -5,6 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use super::blur_errors;
 use super::limbs::{COUNT_WORDS, SQUARES_WORDS, TOTAL_WORDS};
 
 /// Every study may report a loss and scores. These are the metrics beyond those, and the rule for all of them.
@@ -64,9 +65,6 @@ pub enum BadMetric {
 
 /// The words before each metric's own. Both are 1 if the site has records for it.
 pub(super) const HEAD_WORDS: usize = 2;
-/// In this unit, the first head word also counts the sites that took a metric from evaluation, and the second those that
-/// took it from training.
-pub(super) const ORIGIN_UNIT: u32 = 1 << 16;
 /// A count, and a *flag*: a word that is 1 unless the count is 0. The flags add up to the number of sites in the count.
 pub(super) const CELL_WORDS: usize = COUNT_WORDS + 1;
 /// The records, the total of their values, a flag for a value other than 0, and a flag for one other than 1.
@@ -138,8 +136,8 @@ impl MetricKind {
 
     pub(super) fn words(&self) -> usize {
         let moments = match self {
-            Self::Sum => TOTAL_WORDS + 1,
-            Self::Mean => MEAN_WORDS,
+            Self::Sum => TOTAL_WORDS + 1 + blur_errors::WORDS,
+            Self::Mean => MEAN_WORDS + blur_errors::WORDS,
             Self::Histogram { .. } => 0,
             Self::Feature { .. } => MEAN_WORDS + SQUARES_WORDS,
         };

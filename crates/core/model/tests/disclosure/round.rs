@@ -37,6 +37,7 @@ impl Round {
             let reporter = Reporter {
                 terms: terms.clone(),
                 honest_sites: 2,
+                weight: 0,
                 site_secret: secret(),
                 round_secret: secret(),
             };

@@ -310,6 +310,7 @@ impl Round {
                 let reporter = Reporter {
                     terms: charter.metrics.clone(),
                     honest_sites: charter.least_pooled_sites().saturating_sub(charter.colluders),
+                    weight: if charter.trains() { turn.write_ahead.weight } else { 0 },
                     site_secret: turn.me.key.derive_secret("wardround metric blur v1"),
                     round_secret: secrets.mark_key(),
                 };

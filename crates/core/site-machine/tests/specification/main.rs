@@ -165,6 +165,7 @@ fn encoded(update: &Update, play: &Play, formed: &Formed, site: usize, reference
     let reporter = Reporter {
         terms: play.invitation.charter.body.metrics.clone(),
         honest_sites: 0,
+        weight,
         site_secret: play.kits[site].key.derive_secret("wardround metric blur v1"),
         round_secret: reference.mark_key().into(),
     };

@@ -331,8 +331,9 @@ fn quality(status: &Status) -> Option<String> {
     let provenance = metrics.provenance.as_ref();
     let scores = [("AUROC", metrics.auroc()), ("AUPRC", metrics.auprc()), ("loss", metrics.loss())];
     let describe = |(label, score)| metrics::describe_score(label, score, provenance);
-    let extent = (metrics.sites > 0)
-        .then(|| format!("evaluated on {} records at {} sites", metrics.records, metrics.sites));
+    let records = format!("{}{}", metrics.records, metrics::margin("records", "", provenance));
+    let extent =
+        (metrics.sites > 0).then(|| format!("evaluated on {records} records at {} sites", metrics.sites));
     let mut text =
         scores.into_iter().filter_map(describe).chain(extent).reduce(|all, part| all + ", " + &part)?;
     if let Some(provenance) = provenance {
@@ -352,7 +353,7 @@ fn quality(status: &Status) -> Option<String> {
         text += &format!("\n         {cause} moved {}", errors.join(" and "));
     }
     if provenance.is_some_and(|it| it.blurred) {
-        text += "\n         the sites blur their counts, which moves each figure by about its sampling error";
+        text += "\n         the sites blur their counts, and ± is the most that this can have moved a figure";
     }
     Some(text)
 }
