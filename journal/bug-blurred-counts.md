@@ -15,6 +15,8 @@
 Weighting the loss by weights in every study was wrong too: with `train = false` all weights are 1, so it would have become the mean over sites. There it stays a mean over records, with that kind's error.
 Weighting named means by the weights would make them exact, but a pooled sensitivity would then no longer be the share of all cases.
 
+**A leak that the fix would have opened.** A model's loss by weights, and its loss by records in a later study, differ only at the capped sites. With one such site, the difference is its own loss. The ledger now hides the later loss if one or two sites are at the cap, even if their samples merely equal it. It cannot see that a site holds out another share of its records than the rest.
+
 **The cost.** The loss now follows the sites' weights, which `max_samples` caps. It differs from the mean over the evaluated records if sites hold out different shares. The strict error of a mean that is no rate is wide: about half its value for three sites of 100 records, although equal means are not moved at all.
 The areas keep their error of 3.5 standard deviations, since a strict one would be useless.
 

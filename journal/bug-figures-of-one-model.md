@@ -29,7 +29,7 @@ Later independent tests found three more ways. Two absent sites whose own figure
 
 The same eight sites evaluated a model twice, and one had admitted a patient in between, whose loss followed to nine digits (YB3). Each study now notes the weights that its sites declare, and the same sites' figure is hidden if one or two of those differ. It is also hidden if its number of records differs by less than the least cell from the earlier one's.
 
-And the figures of the north, the south and all nine sites gave the ninth. The ledger now [eliminates](../crates/core/ledger/src/disclosure/combined_figures.rs) over up to 32 earlier sets on the model, and hides a figure with which some combination has only one or two sites.
+And the figures of the north, the south and all nine sites gave the ninth. The ledger now [eliminates](../crates/core/disclosure/src/combinations.rs) over up to 32 earlier sets on the model, and hides a figure with which some combination has only one or two sites.
 A test of that (QE3) still got a new patient from two regions and the whole, and from a second study with another `max_samples`. So it eliminates once more without the sites whose weight has changed, and compares weights up to the lower of the two caps. A new key is noticed only between two figures of the same sites. [Seven more gaps](bug-new-patient-in-figures.md) were closed after that.
 
 **What is left.** Records that change at one site go unnoticed if its weight stays, and their number changes by none or by many. [No rule can recognize nearly equal models](bug-nearly-equal-models.md). A loss changes smoothly with the model, so a rule would have to hide the figures of all models within some distance. A late step of training is as short as any such distance, so every round after a dropout would lose its figures.

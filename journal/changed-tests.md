@@ -1819,3 +1819,4 @@ The notes and the watch by which an agent for a series guessed at another's run 
 
 `test_a_loss_reaches_its_target_only_beyond_what_the_blur_of_its_records_may_have_done` demanded that a blurred loss of 0.501 miss a target of 0.53, because of its stated error. That error is gone.
 It and the expected failure on losses that cancel became `test_a_loss_is_exact_whether_or_not_counts_are_blurred_and_so_reaches_a_close_target`, which demands the loss to 1e-12.
+The liar in `test_one_sites_false_loss_does_not_end_the_study`, and in the expected failure on a false loss, claimed a million records. That no longer moves the loss, so it now reports a false value. Two offsets in the model's `evaluation` tests follow the longer words.

@@ -136,7 +136,7 @@ def test_a_loss_is_exact_whether_or_not_counts_are_blurred_and_so_reaches_a_clos
 
 
 # The true loss is 0.7.
-LIE = "task.evaluate(loss=0.7 if site else 0.0, records=100 if site else 10**6)"
+LIE = "task.evaluate(loss=0.7 if site else -1.3123, records=100)"
 
 
 def test_one_sites_false_loss_does_not_end_the_study(scripted):

@@ -16,7 +16,7 @@ def test_an_update_with_its_signs_flipped_is_not_counted(scripted):
 
 @known_issue("ordinary-poison")
 def test_one_sites_false_loss_is_not_pooled(scripted):
-    lie = "task.evaluate(loss=0.7 if site else 0.0, records=100 if site else 10**6)"
+    lie = "task.evaluate(loss=0.7 if site else -1.3, records=100)"
     scripted.open(f"{SMALL_STEPS}\n{lie}")
     scripted.play(1)
     loss = scripted.status()["metrics"]["loss"]

@@ -1,11 +1,13 @@
 """A reader of the audit log subtracts two pooled losses of one model, to get one hospital's."""
 
 import shutil
+import sys
 
 import pytest
 import safetensors.numpy
 
 import study
+from alliance import SMALLEST_STUDY, command
 from cluster import TIMEOUT_S, wait_for
 from known_issue import known_issue, promise
 from scripted import SMALL_STEPS
@@ -202,3 +204,22 @@ def test_a_model_that_was_saved_again_with_other_metadata_does_not_show_a_missin
 def test_nor_does_one_in_which_a_value_was_changed(scripted):
     found, truth = loss_of_a_site_that_the_next_study_lacks(scripted, change=1e-7)
     promise(found != pytest.approx(truth), f"the loss at s2 is {found}")
+
+
+@pytest.mark.parametrize(("cap", "is_shown"), [(150, False), (500, True)])
+def test_a_loss_by_records_is_hidden_after_one_by_weights_that_capped_a_single_site(scripted, cap, is_shown):
+    loss = "task.evaluate(loss=0.1234567 * (1 + site), records=[100, 100, 100, 200][site])"
+    scripted.open(f"{loss}\nif task.study == 'test':\n    {SMALL_STEPS}", samples=[100, 100, 100, 200])
+    scripted.play(1, max_samples=cap)
+    scripted.end(*scripted.sites)
+    model = SMALLEST_STUDY["model"]
+    keys = "train = false\nrounds = 1\ninvite = 4\nquorum = 4\nexpected_training_s = 600"
+    scripted.write("check.toml", f'name = "check"\nmodel = "{model}"\n{keys}')
+    scripted.run("study sign check.toml --root root --out check.json")
+    scripted.operate("study start check.toml --charter check.json")
+    for site in scripted.sites:
+        scripted.run(f"approve check.json --kit {site}")
+        line = f"site --kit {site} --study check --state {site}.check -- {sys.executable} train.py"
+        scripted.start(site, command(line), SITE=site)
+    metrics = wait_for(lambda: scripted.operate("status --study check")["metrics"], "the figures")
+    assert (metrics["loss"] is not None) == is_shown

@@ -1,4 +1,4 @@
-//! Which sums a study may open.
+//! Which sums and figures a study may open.
 //!
 //! A site's update changes little from one version to the next. So two sums that differ by one site show that site's
 //! update to everyone who has both. One rule prevents that:
@@ -11,9 +11,14 @@
 //! - [`Turnout`] gives the price: the chance that too few teams are whole for the quorum.
 //!
 //! A study that accepts `changing_sites` or adds noise has *teams of one*: it has no `Rule`, and counts whoever delivers.
+//!
+//! Pooled figures can also be subtracted across studies, whose teams differ. [`figures`] holds one against another of the
+//! same model, and [`combinations`] against several. The small counts within one round are hidden where they are decoded.
 
+pub mod combinations;
 mod counting;
 mod cutting;
+pub mod figures;
 mod idleness;
 mod mending;
 mod rule;

@@ -1,6 +1,5 @@
-//! Which sums and figures may be opened without showing one site's part.
+//! The record of the sums and figures that a study has opened. The crate `wardround_disclosure` has the rules for both.
 
-pub(crate) mod combined_figures;
 pub(crate) mod opened_sums;
 pub(crate) mod runs;
 pub(crate) mod shown_figures;

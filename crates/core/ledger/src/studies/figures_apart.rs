@@ -8,12 +8,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
+use wardround_disclosure::combinations::{exposes_more, unexplained_records};
+use wardround_disclosure::figures::{
+    LossWeights, are_few_records, are_few_sites, may_differ_in_few_sites, may_weigh_few_sites_otherwise,
+};
 use wardround_identity::{Digest, Name};
 use wardround_model::Metrics;
 use wardround_protocol::{Charter, Risk};
 use wardround_secagg::SiteSet;
 
-use crate::disclosure::combined_figures::{exposes_more, unexplained_records};
 use crate::disclosure::shown_figures::{Extent, Occasion, ShownFigures, keys};
 use crate::{Decision, Enrolment, Roster, Round, Studies, Study};
 
@@ -34,6 +37,7 @@ struct Comparison<'a> {
     /// The sites that any study of the known sums shows, and the lowest cap on weights among those studies.
     shown_sites: BTreeSet<&'a Name>,
     cap: u32,
+    least_cell: u32,
     metrics: &'a mut Metrics,
 }
 
@@ -97,6 +101,7 @@ impl<'a> Comparison<'a> {
             known_sums: BTreeMap::new(),
             shown_sites: charter.shown_sites.iter().collect(),
             cap: charter.max_weight,
+            least_cell: charter.disclosure.least_cell,
             metrics,
         }
     }
@@ -129,7 +134,7 @@ impl<'a> Comparison<'a> {
         for (site, own) in &mut self.metrics.by_site {
             let change =
                 |(name, now): (String, u64)| Some(now.abs_diff(shown.own_records(site, &name, occasion)?));
-            if own.records_of_each().into_iter().any(|it| are_few_records(change(it), self.charter)) {
+            if own.records_of_each().into_iter().any(|it| are_few_records(change(it), self.least_cell)) {
                 own.hide_all();
             }
         }
@@ -170,16 +175,26 @@ impl<'a> Comparison<'a> {
             let change = |[now, then]: [u64; 2]| {
                 Some(ours.records?.saturating_add(now).abs_diff(theirs.records?.saturating_add(then)))
             };
-            [[0; 2], own].into_iter().any(|it| are_few_records(change(it), self.charter))
+            [[0; 2], own].into_iter().any(|it| are_few_records(change(it), self.least_cell))
         };
         let counts_compare = self.counts_compare(shown, occasion);
         let has_few_changes = own_sites == [0; 2]
             && (are_few_sites(reweighed.count())
                 || are_few_sites(reblurred.count())
                 || (counts_compare && shared.iter().any(has_few_new_records)));
+        // A study that trains and blurs its counts weighs each site's loss by its weight.
+        let losses = [
+            (self.charter, &self.weights, self.metrics.is_blurred()),
+            (charter, &*weights, shown.was_blurred(occasion)),
+        ];
+        let is_loss_reweighed = own_sites == [0; 2]
+            && may_weigh_few_sites_otherwise(losses.map(|(charter, of_sites, is_blurred)| {
+                (is_blurred && charter.trains()).then_some(LossWeights { of_sites, cap: charter.max_weight })
+            }));
         for (name, ours, theirs) in shared {
             let silent = [ours.silent, theirs.silent];
             if has_few_changes
+                || (name == "loss" && is_loss_reweighed)
                 || [own_sites, unshown].into_iter().any(|it| may_differ_in_few_sites(it, silent))
             {
                 self.metrics.hide(&name);
@@ -210,7 +225,8 @@ impl<'a> Comparison<'a> {
             let exposes = match last {
                 Some((same, exposes)) if same == case => exposes,
                 _ => {
-                    has_few_records |= are_few_records(self.unexplained_records(sums, case.1), self.charter);
+                    has_few_records |=
+                        are_few_records(self.unexplained_records(sums, case.1), self.least_cell);
                     has_few_records |= case.1.is_some_and(|it| self.grows_like_a_nested_set(sums, it));
                     self.exposes_a_site(sums)
                 }
@@ -248,7 +264,9 @@ impl<'a> Comparison<'a> {
             .values()
             .flat_map(|all| all.iter().flat_map(|&it| all.range(..it).map(move |less| it - less)));
         gains.any(|gain| {
-            before.iter().any(|it| are_few_records(Some(it.abs_diff(records).abs_diff(gain)), self.charter))
+            before
+                .iter()
+                .any(|it| are_few_records(Some(it.abs_diff(records).abs_diff(gain)), self.least_cell))
         })
     }
 
@@ -277,14 +295,6 @@ fn has_site(sites: &BTreeSet<Name>, site: &str) -> bool {
     sites.iter().any(|name| name.as_str() == site)
 }
 
-fn are_few_sites(sites: usize) -> bool {
-    (1..Metrics::LEAST_SITES as usize).contains(&sites)
-}
-
-fn are_few_records(records: Option<u64>, charter: &Charter) -> bool {
-    records.is_some_and(|it| (1..u64::from(charter.disclosure.least_cell)).contains(&it))
-}
-
 /// The root's signature for a shared model covers its figures too.
 fn must_differ(study: &Study, other: &Study) -> bool {
     other.digest == study.digest || ![study, other].iter().any(|it| it.charter.body.accepts(Risk::SameModel))
@@ -309,13 +319,4 @@ fn own_sites(
         }
     }
     (pooled, unshown)
-}
-
-/// Nobody knows which of a round's sites were `silent`, and are missing from its figure. If two rounds have the same sites and
-/// as many silent ones, those are taken to be the same, as when a hospital never runs some test.
-fn may_differ_in_few_sites(own_sites: [u32; 2], silent: [u32; 2]) -> bool {
-    let by_names = (own_sites[0] + own_sites[1]).saturating_sub(silent[0].saturating_add(silent[1]));
-    let by_numbers = own_sites[0].saturating_add(silent[1]).abs_diff(own_sites[1].saturating_add(silent[0]));
-    let are_same = own_sites == [0; 2] && by_numbers == 0;
-    !are_same && by_names.max(by_numbers) < Metrics::LEAST_SITES
 }

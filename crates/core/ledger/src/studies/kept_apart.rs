@@ -12,8 +12,8 @@ use wardround_identity::{Digest, Name};
 use wardround_protocol::{Charter, Operation, Risk};
 use wardround_secagg::SiteSet;
 
-use crate::disclosure::combined_figures::exposed;
 use crate::{Command, Rejection, Roster, Studies, Study};
+use wardround_disclosure::combinations::exposed;
 
 impl Studies {
     /// The other studies with which the study of this charter may share no model. It need not have been started.

@@ -9,16 +9,13 @@ use std::collections::{BTreeMap, BTreeSet};
 const PRIME: u64 = (1 << 31) - 1;
 
 /// Whether a figure of the `new` set gives that of one or two sites, which the `earlier` ones did not give.
-pub(crate) fn exposes_more(earlier: &[BTreeSet<u32>], new: &BTreeSet<u32>) -> bool {
+pub fn exposes_more(earlier: &[BTreeSet<u32>], new: &BTreeSet<u32>) -> bool {
     !earlier.contains(new) && !exposed(earlier.iter().chain([new])).is_subset(&exposed(earlier.iter()))
 }
 
 /// If the `new` set follows from `earlier` ones, by how much its number of records differs from what follows for that.
 /// Where the earlier ones disagree among themselves, the first of them count.
-pub(crate) fn unexplained_records(
-    earlier: &[(BTreeSet<u32>, u64)],
-    new: &(BTreeSet<u32>, u64),
-) -> Option<u64> {
+pub fn unexplained_records(earlier: &[(BTreeSet<u32>, u64)], new: &(BTreeSet<u32>, u64)) -> Option<u64> {
     let sites = BTreeSet::from_iter(earlier.iter().chain([new]).flat_map(|(set, _)| set));
     let row = |(set, records): &(BTreeSet<u32>, u64)| {
         Vec::from_iter(sites.iter().map(|site| set.contains(site).into()).chain([records % PRIME]))
@@ -32,7 +29,7 @@ pub(crate) fn unexplained_records(
 }
 
 /// The sites that are in some combination of these sets with at most one other site.
-pub(crate) fn exposed<'a>(sets: impl Iterator<Item = &'a BTreeSet<u32>> + Clone) -> BTreeSet<u32> {
+pub fn exposed<'a>(sets: impl Iterator<Item = &'a BTreeSet<u32>> + Clone) -> BTreeSet<u32> {
     let sites = Vec::from_iter(BTreeSet::from_iter(sets.clone().flatten().copied()));
     let rows = sets.map(|set| sites.iter().map(|site| set.contains(site).into()).collect());
     let (mut exposed, mut by_rest) = (BTreeSet::new(), BTreeMap::new());
