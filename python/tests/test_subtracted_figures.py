@@ -156,7 +156,9 @@ def loss_of_a_site_that_the_next_study_lacks(scripted, change=None) -> tuple[flo
     if change is not None:
         last["w"][0] += change
         safetensors.numpy.save_file(last, file, {"saved": "again"})
-    assert scripted.sign(name="second", model=file.name, rounds=2, expected_training_s=600)
+    assert scripted.sign(
+        name="second", model=file.name, rounds=2, sites=scripted.sites, expected_training_s=600
+    )
     scripted.operate("study start study.toml --charter charter.json")
     for site in scripted.sites:
         shutil.rmtree(scripted.folder / f"{site}.state")

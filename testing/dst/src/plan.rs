@@ -48,6 +48,8 @@ pub struct Plan {
     pub has_sums: bool,
     /// Whether the study ends with a round that only scores its last version.
     pub scores_last: bool,
+    /// Whether its sites also vote on the best version.
+    pub votes: bool,
     /// Whether the study counts whoever delivers. Otherwise it counts whole teams.
     pub accepts_changing_sites: bool,
     /// Whether the operator amends, stops, goes back, backs up, archives, deletes and renews during the storm.
@@ -154,6 +156,7 @@ impl Plan {
             noise: None,
             has_sums: false,
             scores_last: Self::scores_last(seed),
+            votes: Self::votes(seed),
             accepts_changing_sites: true,
             is_operated: false,
             starts_restored: false,
@@ -225,6 +228,11 @@ impl Plan {
         seed >= 1_000 && seed % 13 == 2
     }
 
+    /// Whether this seed's study has a best version. Only the later seeds that score do, so the others keep their plans.
+    pub fn votes(seed: u64) -> bool {
+        seed >= 1_900_000 && Self::scores_last(seed)
+    }
+
     /// Whether this seed's study scores its last version. Other seeds were pinned before that, and keep their plans.
     pub fn scores_last(seed: u64) -> bool {
         (1_000_000..2_000_000).contains(&seed) && matches!(seed % 13, 2 | 3)
@@ -288,6 +296,7 @@ impl Plan {
             noise: None,
             has_sums: false,
             scores_last: false,
+            votes: false,
             has_two_studies: false,
             drift: false,
             ..self

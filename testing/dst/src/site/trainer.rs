@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use wardround_model::Update;
+use wardround_model::{Evaluation, Update};
 use wardround_protocol::numbering::step_of;
 use wardround_trainer::{Failure, Task, Trained, Trainer};
 
@@ -45,8 +45,16 @@ impl Trainer for RandomTrainer {
             {
                 update.fill(0.0);
             }
-            env.sites[self.site].trained.insert((self.study, task.round), update.clone());
+            // A restarted agent may score the best version in a round for which it has already trained.
+            let (trained, round) = (&mut env.sites[self.site].trained, (self.study, task.round));
+            if !(env.plan.votes && task.is_scoring && trained.contains_key(&round)) {
+                trained.insert(round, update.clone());
+            }
+            // Every site finds the second step the best.
+            let loss = step_of(task.version).abs_diff(2) as f64 + 0.123;
+            let evaluation = Evaluation::new(100, Some(loss)).ok().filter(|_| env.plan.votes);
             Ok(Trained {
+                evaluation,
                 update: Update::from_flat(task.model.layout(), &update),
                 sums: Vec::from_iter(
                     env.plan.has_sums.then(|| crate::check::sums::part(self.site, task.round).to_vec()),

@@ -95,7 +95,15 @@ impl Recording {
         let mut in_teams = Alliance::in_teams(3, "invite = 3\nquorum = 3\n");
         in_teams.flips = 1;
         in_teams.save(1);
-        [alliance, with_median, gone_back, heir, noised, in_teams].into_iter().flat_map(Self::of).collect()
+
+        // Only a study that has voted names its best version.
+        let mut voting = Alliance::new(5, &format!("{STUDY}best = {{ metric = 'loss' }}\n"));
+        voting.flips = 2;
+        voting.save(2);
+        [alliance, voting, with_median, gone_back, heir, noised, in_teams]
+            .into_iter()
+            .flat_map(Self::of)
+            .collect()
     }
 
     fn of(alliance: Alliance) -> Vec<Self> {
