@@ -18,13 +18,29 @@ def check_choices(check: Check) -> None:
         _follow(check, trial)
 
 
-def _figure(check: Check, trial: Trial, line: Row) -> float | None:
-    """Holds a line's losses against what the trainers reported. Returns the one that the rule goes by."""
+def _vote(trial: Trial, sites: list[int], version: int, rival: int | None) -> str | None:
+    only = trial.best.get("site")
+    voters = [site for site in sites if (f"s{site}" == only if only else site not in trial.shown_sites)]
+    pairs = [
+        (trial.loss(site, version), math.inf if rival is None else trial.loss(site, rival)) for site in voters
+    ]
+    gains = [
+        old - new - trial.best.get("min_delta", 0)
+        for new, old in pairs
+        if new is not None and old is not None
+    ]
+    if len(gains) < (1 if only else 3):
+        return None
+    return "won" if version == rival or np.sign(gains).sum() > 0 else "lost"
+
+
+def _check_figures(check: Check, trial: Trial, line: Row) -> None:
+    """Holds a line's losses against what the trainers reported."""
     own = {"study": trial.name, "round": line["round"]}
     reported = {
         it["site"]: it["loss"] for it in check.record.rows("evaluations") if own.items() <= it.items()
     }
-    sites, metrics, figures = site_numbers(line["sites"]), line["metrics"], {}
+    sites, metrics = site_numbers(line["sites"]), line["metrics"]
     groups = {f"s{site}": [site] for site in sites if site in trial.shown_sites}
     for name, group in [(None, [site for site in sites if site not in trial.shown_sites]), *groups.items()]:
         reporters = [site for site in group if reported[site] is not None]
@@ -36,29 +52,29 @@ def _figure(check: Check, trial: Trial, line: Row) -> float | None:
         else:
             is_right = math.isclose(logged["loss"], true, rel_tol=1e-12) and logged["records"] == sum(weights)
         check.require("figures.are_exact", is_right, line["seq"], name, true, logged.get("loss"))
-        figures[name] = true if is_whole else None
-    return figures.get(trial.best.get("site"))
 
 
 def _follow(check: Check, trial: Trial) -> None:
-    """Applies the signed rule as `docs/choosing-a-model.md` gives it."""
-    #: When each version became the best, with its figure.
-    bests: list[tuple[float, int, float]] = []
-    to_beat, misses, newest, kinds, scoring = math.inf, 0, 0, list[str](), dict[int, bool]()
-    panel, passed_over, candidates = set[str](), 0, dict[int, float]()
+    """Counts the sites' votes as `docs/choosing-a-model.md` gives them."""
+    #: When the best version changed, and to which.
+    bests: list[tuple[float, int | None]] = []
+    misses, is_fresh, newest, kinds, scoring = 0, True, 0, list[str](), dict[int, bool]()
+    winners, deleted, owed = list[int](), set[int](), None
     for line in (line for line in check.lines if line.get("study") == trial.name):
         kind, seq, has_run_out = line["kind"], line["seq"], misses >= trial.best["patience"]
-        figure = _figure(check, trial, line) if kind in ("saved", "scored") else None
-        if figure is not None and "site" not in trial.best and set(line["sites"]) < panel and passed_over < 3:
-            passed_over += 1
-        elif figure is not None:
-            panel, passed_over = set(line["sites"]), 0
-            candidates[newest] = figure
-            if not bests or figure < bests[-1][2]:
-                bests.append((line["at"] / 1000, newest, figure))
-            if kind == "saved":
-                has_improved = figure < to_beat - trial.best.get("min_delta", 0)
-                to_beat, misses = (figure, 0) if has_improved else (to_beat, misses + 1)
+        rival = next((it for it in reversed(winners) if it not in deleted), None)
+        if kind in ("saved", "scored"):
+            _check_figures(check, trial, line)
+            owed = _vote(trial, site_numbers(line["sites"]), newest, rival)
+        elif kind == "voted":
+            check.require("best.follows_the_rule", (line["result"], line["against"]) == (owed, rival), seq)
+            winners.append(line["version"] if owed == "won" or rival is None else rival)
+            bests.append((line["at"] / 1000, winners[-1]))
+            if line["version"] < newest:
+                misses, is_fresh = 0 if owed == "won" or is_fresh else misses + 1, False
+            owed = None
+        elif kind in ("invited", "study_finished"):
+            check.require("best.follows_the_rule", owed is None, seq, "no vote was logged")
         if kind == "saved":
             check.require("best.patience_ends_training", not has_run_out, seq)
             newest = line["version"]
@@ -74,18 +90,22 @@ def _follow(check: Check, trial: Trial) -> None:
         elif kind == "study_finished":
             check.require("best.last_version_is_scored", {"scored", "stopped"} & set(kinds), seq)
         elif kind == "deleted":
-            candidates = {it: candidates[it] for it in candidates if not line["from"] <= it < line["before"]}
+            deleted |= {it for it in winners if line["from"] <= it < line["before"]}
         elif kind == "restored":
-            candidates = {it: candidates[it] for it in candidates if it <= line["from_version"]}
-            if bests and bests[-1][1] not in candidates:
-                bests.append((line["at"] / 1000, *min(candidates.items(), key=lambda it: it[1])))
-            newest, to_beat, misses, kinds = line["version"], math.inf, 0, []
+            winners = [it for it in winners if it <= line["from_version"]]
+            bests.append((line["at"] / 1000, next((it for it in winners[-1:] if it not in deleted), None)))
+            newest, misses, is_fresh, kinds = line["version"], 0, True, []
         elif kind == "amended" and has_run_out:
-            to_beat, misses, kinds = math.inf, 0, []
+            misses, is_fresh, kinds = 0, True, []
         kinds.append(kind)
     for row in (row for row in check.record.rows("evaluations") if row["study"] == trial.name):
-        check.require("best.last_version_is_scored", row["is_scoring"] == scoring[row["round"]], row)
+        is_a_best = row["is_scoring"] and any(row["version"] == best for _, best in bests)
+        check.require(
+            "best.last_version_is_scored", is_a_best or row["is_scoring"] == scoring[row["round"]], row
+        )
     for row in (row for row in check.record.rows("bests") if row["study"] == trial.name):
-        _, version, _ = [best for best in bests if best[0] < row["t"]][-1]
-        is_right = (row["version"], row.get("hash")) == (version, check.hash_of(trial.name, version))
+        _, version = [best for best in bests if best[0] < row["t"]][-1]
+        is_right = row["version"] == version and (
+            version is None or row.get("hash") == check.hash_of(trial.name, version)
+        )
         check.require("best.follows_the_rule", is_right, version, row)
