@@ -10,3 +10,10 @@ fn studies_that_score_their_last_version_keep_every_promise() {
     assert!(summary.failures.is_empty(), "{summary}");
     assert!(summary.coverage.seeds_reaching("round: scored") > 0, "{summary}");
 }
+
+#[test]
+fn studies_that_vote_on_their_best_version_keep_every_promise() {
+    let summary = runner(None).sweep((0..).filter(|&seed| Plan::votes(seed)).take(6), threads());
+    assert!(summary.failures.is_empty(), "{summary}");
+    assert!(summary.coverage.seeds_reaching("round: voted") > 0, "{summary}");
+}
