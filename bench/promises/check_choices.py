@@ -99,10 +99,7 @@ def _follow(check: Check, trial: Trial) -> None:
             misses, is_fresh, kinds = 0, True, []
         kinds.append(kind)
     for row in (row for row in check.record.rows("evaluations") if row["study"] == trial.name):
-        is_a_best = row["is_scoring"] and any(row["version"] == best for _, best in bests)
-        check.require(
-            "best.last_version_is_scored", is_a_best or row["is_scoring"] == scoring[row["round"]], row
-        )
+        check.require("best.last_version_is_scored", row["is_scoring"] == scoring[row["round"]], row)
     for row in (row for row in check.record.rows("bests") if row["study"] == trial.name):
         _, version = [best for best in bests if best[0] < row["t"]][-1]
         is_right = row["version"] == version and (

@@ -56,6 +56,7 @@ impl Coverage {
             Event::VersionsLost { .. } => self.reach("operator: restored the cluster"),
             Event::Archived { .. } => self.reach("operator: archived"),
             Event::LeftOut { .. } => self.reach("round: sites left out"),
+            Event::Voted { against: Some(_), .. } => self.reach("round: voted"),
             Event::Scored { .. } => self.reach("round: scored"),
             Event::Saved { hash, parent, .. } if hash == parent => self.reach("round: saved a step of zeros"),
             Event::Saved { clipped_sites: 0, .. } => self.reach("round: saved"),
