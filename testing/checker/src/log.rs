@@ -1,6 +1,6 @@
 //! An audit export, read as `docs/audit.md` describes it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::Deserialize;
@@ -66,6 +66,9 @@ pub enum Event {
         digest: String,
         charter: Signed<Charter>,
     },
+    TeamsFormed {
+        teams: Vec<Team>,
+    },
     Invited {
         round: u64,
         base_version: u64,
@@ -118,6 +121,9 @@ pub enum Event {
     #[serde(other)]
     Other,
 }
+
+/// Each site with its weight.
+pub type Team = BTreeMap<String, u64>;
 
 #[derive(Deserialize)]
 pub struct Cohort {

@@ -34,11 +34,18 @@ pub struct Charter {
     pub members: Members,
     #[serde(default)]
     pub accepted_risks: Vec<String>,
+    pub privacy: Option<Value>,
 }
 
 #[derive(Default, Deserialize)]
 pub struct Members {
     pub sites: Option<Vec<String>>,
+}
+
+impl Charter {
+    pub fn has_teams(&self) -> bool {
+        self.privacy.is_none() && !self.accepted_risks.iter().any(|risk| risk == "changing_sites")
+    }
 }
 
 impl Signed<Membership> {

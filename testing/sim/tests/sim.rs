@@ -18,6 +18,14 @@ fn a_study_survives_dropouts_at_every_moment_and_its_leaders_death() {
 }
 
 #[test]
+fn so_does_a_study_of_teams_and_every_sum_is_over_whole_ones() {
+    let (output, report) = play(&Path::new(SCENARIOS).join("smoke.toml"), &["--teams".as_ref()]);
+    assert!(output.status.success(), "{report:#}\n{}", String::from_utf8_lossy(&output.stderr));
+    let counted = report["versions"].as_array().unwrap().iter().map(|it| it["counted"].as_u64().unwrap());
+    assert!(counted.clone().all(|sites| sites % 3 == 0) && counted.min() < Some(24), "{report:#}");
+}
+
+#[test]
 fn a_slow_upload_whose_node_dies_goes_on_at_another_from_where_it_was() {
     let (_, record) = pass_and_read("standby_copies.toml", "record.jsonl");
     let fault = record.iter().position(|entry| entry["fact"] == "fault").unwrap();

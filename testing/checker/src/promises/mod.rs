@@ -12,6 +12,7 @@ mod one_log;
 mod proofs;
 mod quorum;
 mod receipts;
+mod teams;
 mod verdicts;
 mod versions;
 mod weights;
@@ -19,7 +20,7 @@ mod weights;
 use crate::Run;
 use crate::findings::Findings;
 
-pub const ALL: [fn(&Run, &mut Findings); 15] = [
+pub const ALL: [fn(&Run, &mut Findings); 16] = [
     quorum::check,
     durability::check,
     versions::check,
@@ -33,6 +34,7 @@ pub const ALL: [fn(&Run, &mut Findings); 15] = [
     kept::check,
     backups::check,
     weights::check,
+    teams::check,
     proofs::check,
     blame::check,
 ];

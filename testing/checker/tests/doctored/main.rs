@@ -9,6 +9,7 @@ mod proofs;
 mod signing;
 mod story;
 mod studies;
+mod teams;
 mod versions;
 
 #[test]

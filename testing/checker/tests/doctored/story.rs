@@ -89,8 +89,10 @@ impl Story {
         }
         self.append(json!({"kind": "revoked", "site": "y"}));
         self.operate(json!({"Revoke": "y"}));
-        let charter =
-            json!({"body": {"name": "sepsis", "first_model": model(0), "colluders": 1}, "signature": ""});
+        let terms = json!({
+            "name": "sepsis", "first_model": model(0), "colluders": 1, "accepted_risks": ["changing_sites"],
+        });
+        let charter = json!({"body": terms, "signature": ""});
         self.append(json!({"kind": "study_started", "digest": hash_of("charter"), "charter": charter}));
     }
 

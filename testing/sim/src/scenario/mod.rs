@@ -3,6 +3,7 @@
 mod events;
 mod fields;
 mod garbage;
+mod teams;
 mod timing;
 mod upkeep;
 mod world;
@@ -13,6 +14,7 @@ pub use events::{
 };
 use fields::{Fields, Parsed};
 pub use garbage::{Garbage, GarbageKind, Manner};
+pub use teams::with_teams;
 pub use timing::{Moment, Rounds, Until, When};
 pub use upkeep::{UpkeepAction, UpkeepEvent};
 pub use world::{
@@ -25,6 +27,8 @@ pub struct Scenario {
     pub name: String,
     pub seed: u64,
     pub study: Study,
+    /// The quorum in the file. That of `study` may be lower, for the sake of teams.
+    written_quorum: usize,
     pub declared: Declared,
     /// Sorted by name, as in a model's layout.
     pub tensors: Vec<Tensor>,
@@ -81,10 +85,10 @@ impl Scenario {
     }
 
     pub fn parse(text: &str) -> Result<Self, BadScenario> {
-        let table = text.parse().map_err(|error: toml::de::Error| BadScenario::Syntax(error.to_string()))?;
-        let mut file = Fields::new(String::new(), table);
-        let mut scenario = Self::from_fields(&mut file)?;
-        scenario.beside = file.tables("beside", |table| scenario.with_other_study(table))?;
+        let mut file = Fields::new(String::new(), parse_toml(text)?);
+        let mut scenario = Self::from_fields(&mut file)?.with_a_quorum_for_teams();
+        scenario.beside = file
+            .tables("beside", |table| scenario.with_other_study(table).map(Self::with_a_quorum_for_teams))?;
         scenario.not_run = file.into_unknown();
         scenario.not_run.extend(scenario.beyond_the_simulator());
         Ok(scenario)
@@ -173,6 +177,7 @@ impl Scenario {
             expect: file.table("expect", Expect::parse)?,
             beside: Vec::new(),
             not_run: Vec::new(),
+            written_quorum: study.quorum,
             study,
             declared,
             tensors,
@@ -194,6 +199,7 @@ impl Scenario {
             training: table.table("training", Training::parse)?,
             samples: table.table("samples", Samples::parse)?,
             dropouts: table.table("dropouts", Dropouts::parse)?,
+            written_quorum: study.quorum,
             study: Study { replicas: self.study.replicas, aggregators: self.study.aggregators, ..study },
             task: None,
             ..self.clone()
@@ -231,6 +237,10 @@ impl Expect {
             give_up_after_s: table.amount("give_up_after_s")?.unwrap_or(3600.0),
         })
     }
+}
+
+fn parse_toml(text: &str) -> Result<toml::Table, BadScenario> {
+    text.parse().map_err(|error: toml::de::Error| BadScenario::Syntax(error.to_string()))
 }
 
 #[cfg(test)]

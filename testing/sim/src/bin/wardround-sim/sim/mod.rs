@@ -31,6 +31,9 @@ pub struct Args {
     /// Use this line of study.toml in place of the default, as in `--set inclusion=5`
     #[arg(long = "set", value_name = "KEY=VALUE")]
     settings: Vec<String>,
+    /// Count sites in fixed teams, as a study does by default and as `teams = true` in `[declared]` does
+    #[arg(long)]
+    teams: bool,
     /// Play the random fault scenario with this seed
     #[arg(long, value_name = "SEED")]
     random: Option<u64>,
@@ -56,7 +59,7 @@ pub struct Args {
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     hosts: u16,
     /// Play nothing, and check the record in this kept run's folder against the promises
-    #[arg(long, value_name = "DIR", conflicts_with_all = ["scenario", "random", "any", "report", "html", "keep", "settings", "root", "print"])]
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["scenario", "random", "any", "report", "html", "keep", "settings", "root", "print", "teams"])]
     check: Option<PathBuf>,
 }
 
@@ -64,7 +67,8 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
     if let Some(folder) = &args.check {
         return check(folder, output);
     }
-    let scenario = args.scenario_text()?;
+    let written = args.scenario_text()?;
+    let scenario = if args.teams { wardround_sim::scenario::with_teams(&written)? } else { written };
     if args.print {
         print!("{scenario}");
         return Ok(());
@@ -161,6 +165,7 @@ fn summary(report: &Report) -> String {
         ));
     }
     lines.extend(report.node_growth.map(|growth| growth.to_string()));
+    lines.extend(report.notes.iter().map(|note| format!("note: {note}")));
     lines.extend(report.violations.iter().map(|violation| format!("violation: {violation}")));
     lines.extend(report.not_run.iter().map(|item| format!("not run: {item}")));
     lines.extend(

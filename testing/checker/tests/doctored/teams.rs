@@ -1,0 +1,48 @@
+//! Sums are over whole, fixed teams.
+
+use serde_json::{Value, json};
+
+use crate::doctor::broken_by;
+
+/// The rules on teams that the honest story breaks if its study has these teams.
+fn broken_with(teams: &[&str], weight: u64) -> Vec<&'static str> {
+    let team = |sites: &&str| Value::from_iter(sites.chars().map(|site| (site.to_string(), weight)));
+    let mut broken = broken_by(|story| {
+        story.line(json!({"kind": "study_started"}))["charter"]["body"]["accepted_risks"] = json!([]);
+        let formed = json!({"kind": "teams_formed", "teams": Vec::from_iter(teams.iter().map(team))});
+        story.insert_above(json!({"kind": "invited"}), formed);
+    });
+    broken.retain(|rule| rule.starts_with("teams."));
+    broken.dedup();
+    broken
+}
+
+#[test]
+fn sums_over_whole_teams_break_no_rule() {
+    assert_eq!(broken_with(&["abcde", "fgh"], 7), [""; 0]);
+}
+
+#[test]
+fn a_seal_that_parts_a_site_from_its_mates_is_caught() {
+    assert_eq!(broken_with(&["abcd", "efgh"], 7), ["teams.whole"]);
+}
+
+#[test]
+fn an_invited_site_without_a_team_is_caught() {
+    assert_eq!(broken_with(&["abcde"], 7), ["teams.whole"]);
+}
+
+#[test]
+fn a_pair_is_caught() {
+    assert_eq!(broken_with(&["abc", "de", "fgh"], 7), ["teams.of_three"]);
+}
+
+#[test]
+fn a_site_that_is_sorted_anew_is_caught() {
+    assert_eq!(broken_with(&["abc", "abcde", "fgh"], 7), ["teams.stay"]);
+}
+
+#[test]
+fn a_weight_that_differs_from_the_teams_is_caught() {
+    assert_eq!(broken_with(&["abcde", "fgh"], 8), ["teams.weights_stay"]);
+}
