@@ -33,6 +33,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Hospitals that differ: measuring the result, and showing it](unusual-hospitals.md)
 - [Limits on one site's update](limits.md)
 - [Versions that one site holds back](held-back.md)
+- [Sites are counted in fixed teams](teams.md)
 - [Deciding the retry rule](retry-rule.md)
 - [Opening the size histograms before the updates](votes-first.md)
 - [The inquest](inquest.md)

@@ -1,6 +1,6 @@
 # A retry in which another site is the idle one shows the nodes two sites' updates
 
-**This bug is open.** We found it while designing [the gate](one-gate.md).
+**This bug is fixed** by [fixed teams](teams.md). A sum with idle sites is opened only once they are known by name, and another site that falls idle withdraws. A study that accepts `changing_sites` has given up more than this. We found it while designing [the gate](one-gate.md).
 
 **How it shows.** A sum with one idle site is opened and lost. In the retry by the same sites, that one trains and another is idle. The two sums differ by those two updates, which the nodes and an operator's `--validate` command see.
 A site that is idle because its time ran out says so, and [that retry stays closed](bug-one-site-trains-otherwise.md). So it takes two trainers that each choose differently in two attempts on the same model.
@@ -15,4 +15,4 @@ A site that is idle because its time ran out says so, and [that retry stays clos
 
 **A fix left to try.** Each idle site could add a secret word of its own to its size report. Equal sums would then show that the same sites were idle, and not which. That changes the layout and the proof of every upload, and has not been built.
 
-**The test.** `an_aborted_sum_is_not_opened_again_once_another_site_is_the_idle_one` in [the ledger's `open_bugs.rs`](../crates/core/ledger/tests/ledger/open_bugs.rs).
+**The test.** `an_aborted_sum_is_not_opened_again_once_another_site_is_the_idle_one` in [the ledger's `teams.rs`](../crates/core/ledger/tests/ledger/teams.rs).

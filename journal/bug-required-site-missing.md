@@ -1,6 +1,6 @@
 # A missing site holds a round for a day, or a study of named sums for good
 
-**This bug is open.**
+**This bug is open.** Since [fixed teams](teams.md), a study of four or five sites also waits for a missing one, and a revision has replaced the waiver.
 
 **How it shows.** An independent review listed it from reading (K59). With `quorum` equal to `invite`, a round whose box is one second is still open an hour after one site has gone. The requirements say that such a round aborts. With named sums, a study of seven sites and a quorum of four saves nothing once one has gone.
 

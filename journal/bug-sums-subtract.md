@@ -1,6 +1,6 @@
 # Without noise, sums over different sets of sites can be subtracted
 
-**This bug is open.**
+**This bug is open** for a lying coordinator, which can name other teams in another round. [Fixed teams](teams.md) have closed it for dropouts, unless the charter accepts `changing_sites`. The rest of this entry is from before them.
 
 **How it shows.** Independent reviews found it (V2, K9). One of 12 sites lost its link between two versions. Another hospital subtracted the two steps, with its own kit, and got that site's update with a cosine of 0.9997. No operator acted, and nobody cheated. The trainer took small steps, which favours the attacker. Two ordinary versions also gave a newly admitted patient's record at 0.90. A lying coordinator gets an exact update, from two rounds on one version.
 The same goes for two studies whose first models are [only nearly the same](bug-two-studies.md), and for the figures of two studies that train nothing.
@@ -15,4 +15,4 @@ The same goes for two studies whose first models are [only nearly the same](bug-
 
 Only [differential privacy](../docs/privacy.md) bounds the leak.
 
-**The tests.** `test_one_ordinary_dropout_does_not_give_another_hospital_that_sites_update` in [`test_open_sums.py`](../python/tests/test_open_sums.py), and `two_rounds_on_one_version_do_not_give_a_liar_a_sites_update` in [`hostile/repeats.rs`](../crates/core/site-machine/tests/hostile/repeats.rs).
+**The tests.** [`test_teams.py`](../python/tests/test_teams.py) for dropouts, and the expected failure `two_rounds_on_one_version_do_not_give_a_liar_a_sites_update` in [`hostile/repeats.rs`](../crates/core/site-machine/tests/hostile/repeats.rs).

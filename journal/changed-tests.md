@@ -1820,3 +1820,18 @@ The notes and the watch by which an agent for a series guessed at another's run 
 `test_a_loss_reaches_its_target_only_beyond_what_the_blur_of_its_records_may_have_done` demanded that a blurred loss of 0.501 miss a target of 0.53, because of its stated error. That error is gone.
 It and the expected failure on losses that cancel became `test_a_loss_is_exact_whether_or_not_counts_are_blurred_and_so_reaches_a_close_target`, which demands the loss to 1e-12.
 The liar in `test_one_sites_false_loss_does_not_end_the_study`, and in the expected failure on a false loss, claimed a million records. That no longer moves the loss, so it now reports a false value. Two offsets in the model's `evaluation` tests follow the longer words.
+
+## Teams became the default
+
+[The decision](teams.md) changed whom a study counts. A row in bold promises less than before.
+
+| Tests | Change | Why it is as strict |
+|---|---|---|
+| The rigs of the ledger, the site machine and the verifier, `fixtures::define`, the simulation's seeds below 4,000,000,000, the scenarios with sites to spare, Python studies whose quorum is below `invite`, `frozen_node.rs`, and one of `test_trials.py` | Their charters accept `changing_sites` | They count whoever delivers, as they did. The `teams` tests of each suite, 120 further histories and 60 further seeds play the default. |
+| `test_one_ordinary_dropout_does_not_give_another_hospital_that_sites_update`, an expected failure | Replaced by `test_teams.py` | It takes the best linear combination of all steps and the spy's own updates, in five scenes, and must fail with teams of one. |
+| `an_aborted_sum_is_not_opened_again_once_another_site_is_the_idle_one`, an expected failure | Moved to the ledger's `teams.rs`, under the default | It now passes, and demands that six attempts save nothing. |
+| `test_the_audit_log_does_not_show_which_sites_kept_still` | It accepts `changing_sites` | **With teams, an idle site withdraws under its name.** |
+| The simulation's checks of closing, of verdicts and of uploads that are sent again | They excuse a site whose mate has had trouble or has withdrawn | A site without mates is judged as before. |
+| The simulation's revocations | With teams, only if the other teams are a quorum | Its operator signs no revision for a leaver. |
+| The survey of fields in `binding` | It has a study with teams | **No recording has a resting or a former site,** so those two fields rest on the invitation's digest. |
+| The tests of `plan`'s forecast | They pass `--changing-sites` | A further test has the default. |

@@ -1,4 +1,4 @@
-"""An update of zeros is as secret as any other."""
+"""With teams of one, an update of zeros is as secret as any other."""
 
 from cluster import wait_for
 from scripted import SMALL_STEPS
@@ -6,7 +6,7 @@ from scripted import SMALL_STEPS
 
 def test_the_audit_log_does_not_show_which_sites_kept_still(scripted):
     scripted.open(f"if site < 2: {SMALL_STEPS}", samples=[100] * 5)
-    assert scripted.sign(expected_training_s=60)
+    assert scripted.sign(expected_training_s=60, teams=False)
     scripted.launch()
     scripted.allow(1)
 

@@ -253,11 +253,17 @@ def test_dev_shows_once_why_every_trainer_fails_and_gives_up(fault, shown):
 
 
 def test_dev_shows_one_sites_traceback_and_finishes_with_the_others():
-    prepare(during="assert site != 3, 'bad record'", invite=4)
+    prepare(during="assert site != 3, 'bad record'", invite=4, accepted_risks=["changing_sites"])
     printed = run(command(DEV.replace("--sites 3", "--sites 4")))
     assert "site-3: " in printed.stderr and 'train.py", line 6' in printed.stderr
     assert "1 of 4 sites failed" in printed.stdout
     np.testing.assert_allclose(wardround.load_model("trial/test.safetensors")["w"], 2 * MEAN_STEP, 1e-3)
+
+
+def test_dev_gives_up_on_a_team_of_which_one_trainer_keeps_failing():
+    prepare(during="assert site != 3, 'bad record'", invite=4)
+    printed = run(command(DEV.replace("--sites 3", "--sites 4")), status=1)
+    assert "site-3: " in printed.stderr and 'train.py", line 6' in printed.stderr
 
 
 def test_a_failed_simulation_raises_with_the_traceback():

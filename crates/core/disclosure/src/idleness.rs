@@ -77,6 +77,12 @@ impl Idleness {
         &self.withdrawn
     }
 
+    /// What still holds once the teams have changed: which sites have ever moved. Whether the others may rest beside their
+    /// new mates must be found out again.
+    pub fn for_other_teams(&self) -> Self {
+        Self { may_rest: self.may_rest.clone(), ..Self::default() }
+    }
+
     /// A sum has stayed closed because some of its sites were idle.
     pub fn note_kept_closed(&mut self) {
         if self.are_told_to_withdraw {

@@ -8,7 +8,9 @@ use wardround_identity::Name;
 
 use crate::coverage::first_names;
 
-const REVISE: &str = "`wardround study sign --revises` and then `wardround study revise`";
+const REVISE: &str = "`wardround study sign study.toml --revises CHARTER` and then `wardround study revise`";
+const RENEW: &str =
+    "`wardround study sign study.toml --revises CHARTER --renew-teams` and then `wardround study revise`";
 
 /// It names sites and their weights, so a site is told only what concerns its own team, and a reader nothing.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -101,8 +103,8 @@ impl fmt::Display for TeamNote {
             ),
             TeamCause::Gone => write!(
                 f,
-                "No longer in the study: {sites}.{mates} To go on without them, the root takes them out of `sites`, with \
-                 {REVISE}. That can show their teams' updates, so those hospitals must approve it."
+                "No longer in the study: {sites}.{mates} To go on without them, the root mends their teams, with \
+                 {RENEW}. That can show their teams' updates, so those hospitals must approve it."
             ),
             TeamCause::Idle => write!(
                 f,
@@ -113,12 +115,12 @@ impl fmt::Display for TeamNote {
             TeamCause::Late => write!(
                 f,
                 "No team yet: {sites}. Sites that come after the teams have formed wait until three of similar size can \
-                 form their own, or until the root adds them to a team, with {REVISE}."
+                 form their own, or until the root adds them to a team, with {RENEW}."
             ),
             TeamCause::NeedsRevision => write!(
                 f,
                 "No team: {sites}. The sums with and without them would show their own parts, so only the root can add \
-                 them, with {REVISE}."
+                 them, with {RENEW}."
             ),
             TeamCause::Absent => write!(f, "No team yet, and offline: {sites}."),
             TeamCause::NoSamples => write!(f, "No team, because their trainers declare no samples: {sites}."),
@@ -128,7 +130,7 @@ impl fmt::Display for TeamNote {
             TeamCause::NewSamples => write!(
                 f,
                 "Other samples than when their teams formed: {sites}. They keep their old weights, unless the root gives \
-                 them the new ones, with {REVISE}."
+                 them the new ones, with {RENEW}."
             ),
         }
     }

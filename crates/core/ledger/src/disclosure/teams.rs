@@ -37,7 +37,7 @@ impl TeamRecord {
 
     /// Takes the teams that a revision has mended. What was learnt of idle sites was about the old ones.
     pub fn mend(&mut self, teams: Teams) {
-        (self.teams, self.inherited, self.idleness) = (teams, None, Idleness::default());
+        (self.teams, self.inherited, self.idleness) = (teams, None, self.idleness.for_other_teams());
     }
 
     pub fn add(&mut self, teams: Vec<Team>, audit: &mut Audit) {

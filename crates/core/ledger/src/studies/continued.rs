@@ -2,14 +2,13 @@
 //! cut anew, and the sums over both cuts can be solved for most sites.
 
 use wardround_disclosure::{SiteWeights, Teams};
-use wardround_identity::Name;
 use wardround_protocol::Charter;
 
 use crate::{Rejection, Studies, Study};
 
 impl Studies {
     /// The latest study that has made this charter's first model, with those of its teams that have a site in the new one.
-    pub(crate) fn teams_to_inherit(&self, new: &Charter) -> Result<Option<(Name, Teams)>, Rejection> {
+    pub(crate) fn teams_to_inherit(&self, new: &Charter) -> Result<Option<(&Study, Teams)>, Rejection> {
         let Some(rule) = new.team_rule() else {
             return Ok(None);
         };
@@ -27,6 +26,6 @@ impl Studies {
             return Err(refuse(format!("a site weighs {heaviest} there, which is above max_samples")));
         }
         rule.continued_teams(&teams, &SiteWeights::new()).map_err(|unfit| refuse(unfit.to_string()))?;
-        Ok(Some((earlier.name().clone(), teams)))
+        Ok(Some((earlier, teams)))
     }
 }

@@ -91,8 +91,10 @@ impl Study {
         Ok(())
     }
 
-    pub(crate) fn inherit_teams(&mut self, earlier: Option<(Name, Teams)>) {
-        self.teams.inherited = earlier;
+    /// This study continues the `earlier` one, and must take these of its teams.
+    pub(crate) fn inherit_teams(&mut self, earlier: &Study, teams: Teams) {
+        self.teams.inherited = Some((earlier.name().clone(), teams));
+        self.teams.idleness = earlier.teams.idleness.for_other_teams();
     }
 
     /// Learns from the idle sites of a round that has ended, in an abort for this reason or else with a version.

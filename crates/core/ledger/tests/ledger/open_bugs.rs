@@ -61,18 +61,6 @@ fn two_opened_sums_of_size_reports_do_not_differ_by_one_site() {
     assert!(!is_sealed, "known issue: size-classes: the two differ only in {}", name(9));
 }
 
-/// The nodes count one idle site each time, and take it for the same one.
-#[test]
-#[should_panic(expected = "known issue: idle-sites-swap")]
-fn an_aborted_sum_is_not_opened_again_once_another_site_is_the_idle_one() {
-    let mut rig = long_study(5, 5, |_| {});
-    rig.updates.insert(0, 0.0);
-    lose_a_sum(&mut rig, &[60; 5], 0..5);
-    rig.updates = [(1, 0.0)].into();
-    let is_saved = saves(&mut rig, &[60; 5], 0..5);
-    assert!(!is_saved, "known issue: idle-sites-swap: the two sums differ by the updates of two sites");
-}
-
 #[test]
 #[should_panic(expected = "known issue: heavy-site-shows")]
 fn no_saved_step_is_nearly_the_heaviest_sites_update() {

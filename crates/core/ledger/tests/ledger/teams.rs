@@ -365,6 +365,39 @@ fn one_team_counts_a_site_that_has_always_been_idle_and_waits_for_one_that_newly
 }
 
 #[test]
+fn a_revision_lets_no_site_rest_that_has_moved_or_whose_mates_no_longer_hide_each_other() {
+    let without_the_last = |rig: &mut Rig, sites: usize| {
+        rig.revise(&vec![100; sites - 1], |it, _| {
+            _ = it.members.sites.as_mut().unwrap().remove(&name(sites - 1))
+        });
+        assert_eq!(rig.teams(), [Vec::from_iter(0..sites - 1)]);
+        rig.updates = [(0, 0.0)].into();
+        next_version(rig, sites - 1)
+    };
+    let mut has_moved = in_teams(&[100; 5], 3);
+    assert!(next_version(&mut has_moved, 5).is_some());
+    assert_eq!(without_the_last(&mut has_moved, 5), None);
+
+    for sites in [4, 5] {
+        let mut has_rested = in_teams(&vec![100; sites], 3);
+        has_rested.updates = [(0, 0.0)].into();
+        assert!(next_version(&mut has_rested, sites).is_some());
+        assert_eq!(without_the_last(&mut has_rested, sites).is_some(), sites == 5);
+    }
+}
+
+#[test]
+fn an_aborted_sum_is_not_opened_again_once_another_site_is_the_idle_one() {
+    let mut rig = in_teams(&[60; 5], 5);
+    rig.updates = [(0, 0.0)].into();
+    assert_eq!(attempt(&mut rig, 5, &[]), Err(AbortReason::SomeIdle));
+    assert_eq!(attempt(&mut rig, 5, &[]), Err(AbortReason::TooFewUploads));
+    open_and_abort(&mut rig, 0..5);
+    rig.updates = [(1, 0.0)].into();
+    assert_eq!(next_version(&mut rig, 5), None);
+}
+
+#[test]
 fn no_site_rests_unless_three_that_are_not_lopsided_move() {
     let mut rig = in_teams(&[100, 100, 100, 10], 3);
     rig.updates = [(1, 0.0)].into();
