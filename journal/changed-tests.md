@@ -1835,3 +1835,4 @@ The liar in `test_one_sites_false_loss_does_not_end_the_study`, and in the expec
 | The simulation's revocations | With teams, only if the other teams are a quorum | Its operator signs no revision for a leaver. |
 | The survey of fields in `binding` | It has a study with teams | **No recording has a resting or a former site,** so those two fields rest on the invitation's digest. |
 | The tests of `plan`'s forecast | They pass `--changing-sites` | A further test has the default. |
+The attack in `test_subtracted_figures.py` now weighs the losses as the study does, and its two studies accept `changing_sites`, since a team would wait for the site that leaves. Its expected failure still shows that site's loss.

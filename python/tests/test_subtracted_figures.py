@@ -16,11 +16,11 @@ EVALUATES = SMALL_STEPS + '\ntask.evaluate(loss=1.1 + float(given["w"].std()) + 
 
 
 def difference(one: dict, other: dict) -> float | None:
-    """The loss of the records that only the first of two audit lines covers."""
+    """The loss of the sites that only the first of two audit lines covers. All have the same weight."""
     a, b = one.get("metrics"), other.get("metrics")
     if not (a and b and a["loss"] and b["loss"]):
         return None
-    return (a["loss"] * a["records"] - b["loss"] * b["records"]) / (a["records"] - b["records"])
+    return (a["loss"] * a["sites"] - b["loss"] * b["sites"]) / (a["sites"] - b["sites"])
 
 
 def test_a_step_is_not_repeated_without_two_shown_sites_and_one_other(scripted):
@@ -145,7 +145,7 @@ def test_a_second_study_of_the_same_sums_starts_only_if_it_must_count_the_same_s
 def loss_of_a_site_that_the_next_study_lacks(scripted, change=None) -> tuple[float | None, float]:
     """What a reader finds for that site's loss on a scored version, and the truth."""
     scripted.open(EVALUATES, samples=[100] * 5)
-    assert scripted.sign(rounds=1, score_last=True, expected_training_s=600)
+    assert scripted.sign(rounds=1, score_last=True, teams=False, expected_training_s=600)
     scripted.operate("study start study.toml --charter charter.json")
     scripted.start_agents(*scripted.sites)
     wait_for(lambda: all(map(scripted.has_exited, scripted.sites)), "the first study to end")
@@ -156,9 +156,7 @@ def loss_of_a_site_that_the_next_study_lacks(scripted, change=None) -> tuple[flo
     if change is not None:
         last["w"][0] += change
         safetensors.numpy.save_file(last, file, {"saved": "again"})
-    assert scripted.sign(
-        name="second", model=file.name, rounds=2, sites=scripted.sites, expected_training_s=600
-    )
+    assert scripted.sign(name="second", model=file.name, rounds=2, teams=False, expected_training_s=600)
     scripted.operate("study start study.toml --charter charter.json")
     for site in scripted.sites:
         shutil.rmtree(scripted.folder / f"{site}.state")
