@@ -358,6 +358,6 @@ fn a_revision_keeps_the_factor_for_outliers_and_adds_no_optimizer_to_tensors_of_
     let revise =
         |keys| file(keys).define_revision(&old, Default::default(), Time(1)).map_err(|it| it.to_string());
     assert_eq!(revise("precision = 0.01").unwrap().charter.outlier_factor, 45);
-    assert!(revise("optimizer.name = 'FedAvgM'").unwrap_err().contains("buffers = "));
-    assert!(revise("optimizer.name = 'FedAvgM'\nbuffers = []").is_ok());
+    assert!(revise("optimizer.learning_rate = 0.5").unwrap_err().contains("buffers = "));
+    assert!(revise("optimizer.learning_rate = 0.5\nbuffers = []").is_ok());
 }
