@@ -25,6 +25,8 @@ pub struct RestoreWaiver {
 pub enum RetryWait {
     /// The cluster was restored from a backup, so its record of opened sums may be incomplete.
     WaiverAfterBackup { restored_at: Time },
+    /// The study is of an earlier release, which had no teams, and its sums were not all over the same sites.
+    RevisionAfterUpgrade,
     /// The last step has made a model that this other study trains on, so the sites of both would refuse the next.
     SameModel { study: Name },
     /// The updates have outgrown the bound to which a sum over these sites has clipped one of them, on this model.
@@ -38,7 +40,12 @@ impl Statement for RestoreWaiver {
 impl fmt::Display for RetryWait {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::SameModel { study } => write!(
+            Self::RevisionAfterUpgrade => f.write_str(
+                "An earlier release began this study, and let its sites or their weights change from round to round, which \
+                 can show a hospital's update. The root gives it fixed teams by `wardround study sign --revises CHARTER`, \
+                 or first adds \"changing_sites\" to accepted_risks in the study file. Then give that revision to \
+                 `wardround study revise`."),
+Self::SameModel { study } => write!(
                 f,
                 "The last step has made a model that the study {study} trains on, and the difference of two studies' \
                  steps from it could be one hospital's update. Stop this study, or have it go back and train with \

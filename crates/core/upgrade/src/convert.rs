@@ -11,6 +11,8 @@ use wardround_ledger::import;
 use wardround_legacy_0_5::ledger as old;
 use wardround_protocol::{Charter, Patience};
 
+use crate::teams::counted;
+
 pub(crate) fn alliance(old: &old::Ledger) -> Result<import::Alliance> {
     Ok(import::Alliance {
         format: old.format(),
@@ -82,6 +84,7 @@ pub(crate) fn study(old: &old::Study, ledger: &old::Ledger) -> Result<import::St
         has_open_round: rounds.open.is_some(),
         barred_aggregators: rounds.barred_aggregators.clone(),
         opened_sums: opened_sums(&old.opened_sums)?,
+        counted: counted(old, &ledger.roster),
         sites: sites.collect::<Result<_>>()?,
         suspensions_served: suspicions.inquests.served.clone(),
         pardons: suspicions.inquests.pardons.0.clone(),

@@ -5,6 +5,7 @@
 //! [`Command::Upgrade`](wardround_ledger::Command::Upgrade), then turns that ledger into today's on every node alike.
 
 mod convert;
+mod teams;
 
 use anyhow::{Context, Result};
 use serde::Deserialize;

@@ -17,6 +17,9 @@ pub(crate) struct TeamRecord {
     /// An operator has said that the first teams are to wait for no further site.
     pub is_forming_ordered: bool,
     pub idleness: Idleness,
+    /// The study is of an earlier release, whose sums were over changing sites or weights. Teams would change what its
+    /// hospitals have approved, and teams of one would remove a protection, so a revision must choose.
+    pub awaits_revision: bool,
 }
 
 impl TeamRecord {

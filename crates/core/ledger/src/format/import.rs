@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use wardround_disclosure::SiteWeights;
 use wardround_identity::{Digest, Name, Rotation, Signed, Time};
 use wardround_merkle::Frontier;
 use wardround_model::Metrics;
@@ -71,6 +72,7 @@ pub struct Study {
     pub has_open_round: bool,
     pub barred_aggregators: BTreeSet<u64>,
     pub opened_sums: OpenedSums,
+    pub counted: Counted,
     pub sites: BTreeMap<Name, SiteRecord>,
     /// These two outlast the inquests, which the import ends.
     pub suspensions_served: BTreeMap<Name, u32>,
@@ -102,6 +104,15 @@ pub struct Scores {
     /// Each version that was the best in its time, with its figure. The present one is the last.
     pub bests: Vec<(u64, f64)>,
     pub given_up: Vec<u64>,
+}
+
+/// Whom a study's sums have counted. This decides whether it can have teams without a revision.
+pub enum Counted {
+    /// Any teams that it forms now are safe.
+    Freely,
+    /// Every sum was over these sites, which the quorum needs. Any that can be repeated had these weights.
+    Always(SiteWeights),
+    Otherwise,
 }
 
 /// One site's part in a study.

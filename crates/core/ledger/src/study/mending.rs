@@ -49,6 +49,14 @@ impl Study {
             Change { teams: mended.map(|it| it.teams), exposed: BTreeSet::new(), frees_clipping: false }
         });
 
+        if self.teams.awaits_revision && !self.sites_of_opened_sums(roster).is_empty() {
+            // The next rounds repeat sums that an earlier release opened, and may count other sites.
+            let was_counted = |site| self.opened_sums.all_opened().any(|sum| sum.contains(site));
+            exposed.extend(
+                roster.sites().filter(|(_, site)| was_counted(site.number)).map(|(name, _)| name.clone()),
+            );
+        }
+
         let clipped =
             if self.opened_sums.fixes_clipping() { self.sites_of_opened_sums(roster) } else { Vec::new() };
         let may_free = clipped.iter().all(|site| revision.exposes.has(site));

@@ -214,6 +214,7 @@ impl Study {
         if let Some(teams) = teams {
             self.teams.mend(teams);
         }
+        self.teams.awaits_revision = false;
         self.course.take_settings(revision.settings.clone());
         self.rounds.forget_attempts();
         self.between_rounds(audit);

@@ -18,7 +18,8 @@ impl Study {
         online: impl Fn(u32) -> bool,
         weights: &[Option<u32>],
     ) -> Option<TeamStatus> {
-        let (teams, quorum) = (self.counting().0?, self.settings().quorum as usize);
+        let (teams, quorum) =
+            (self.counting().0.filter(|_| !self.teams.awaits_revision)?, self.settings().quorum as usize);
         let mut declared = self.declared_weights(roster, now, &online, weights);
         let expected = BTreeSet::from_iter(self.expected_sites(roster, now));
         let is_online = |site: &Name| roster.get(site).is_some_and(|site| online(site.number));

@@ -7,6 +7,7 @@ use wardround_protocol::{AbortReason, Event, Stage};
 use super::Study;
 use crate::alliance::audit::Audit;
 use crate::alliance::shared::Shared;
+use crate::format::import::Counted;
 use crate::{Outcome, Rejection, Roster, Round};
 
 impl Study {
@@ -89,6 +90,18 @@ impl Study {
             audit.record(Event::TeamsOrdered { by: by.clone() });
         }
         Ok(())
+    }
+
+    /// Makes one team of the sites that an earlier release has always counted, or else has the study wait for a revision.
+    pub(super) fn import_teams(&mut self, counted: Counted, audit: &mut Audit) {
+        let Some(rule) = self.charter.body.team_rule() else { return };
+        match counted {
+            Counted::Freely => {}
+            Counted::Always(weights) if rule.check_team(&Team(weights.clone())).is_ok() => {
+                self.teams.add(vec![Team(weights)], audit)
+            }
+            Counted::Always(_) | Counted::Otherwise => self.teams.awaits_revision = true,
+        }
     }
 
     /// This study continues the `earlier` one, and must take these of its teams.

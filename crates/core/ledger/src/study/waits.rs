@@ -49,6 +49,9 @@ impl Study {
 
     /// Why the next step cannot be taken safely, if that is so. `online` takes an enrolment number.
     pub fn retry_wait(&self, roster: &Roster, now: Time, online: impl Fn(u32) -> bool) -> Option<RetryWait> {
+        if self.teams.awaits_revision && !self.is_finished() {
+            return self.wait_after_backup().or(Some(RetryWait::RevisionAfterUpgrade));
+        }
         if self.is_finished() || self.paused() || self.rests_on_undecided_version() {
             return None;
         }

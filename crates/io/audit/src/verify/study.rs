@@ -156,7 +156,10 @@ impl Study {
                 sites.iter().try_for_each(|site| self.inquests.may_invite(site, now))?
             }
             Event::TeamsFormed { teams, from_study } => {
-                self.between_rounds(self.newest().0)?;
+                // The upgrade gives a finished study its team too, since it may yet go on.
+                if self.quorum.is_some() {
+                    self.between_rounds(self.newest().0)?;
+                }
                 self.teams.add(teams, from_study, &self.charter)?
             }
             Event::CohortFormed { round, context, .. } => self.round(round)?.form(context)?,

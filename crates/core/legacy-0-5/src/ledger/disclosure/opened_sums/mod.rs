@@ -270,7 +270,7 @@ impl OpenedSums {
         (era..self.eras.len()).find(|&era| !*self.eras[era].is_still).expect("the last era has no saved step")
     }
 
-    fn newest(&self) -> usize {
+    pub fn newest(&self) -> usize {
         self.era_number(self.setbacks.len() - 1)
     }
 
