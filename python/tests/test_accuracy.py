@@ -127,14 +127,11 @@ def test_a_large_model_keeps_to_its_precision_with_the_uploads_that_plan_foretel
     assert [bodies[0], bodies[2]] == pytest.approx([plan["site_first_up_mb"], plan["site_up_mb"]], rel=0.05)
 
 
-def test_a_precision_out_of_range_is_refused_and_a_spot_check_is_no_longer_needed(scripted):
+def test_a_precision_out_of_range_is_refused(scripted):
     scripted.open()
     for precision in (0.31, 0.0, -1.0):
         assert not scripted.sign(precision=precision)
         assert "precision must be from" in scripted.attempt(SIGN).stderr
-    assert scripted.sign(spot_check_rate=0.5)
-    assert "note: spot_check_rate in study.toml is no longer needed" in scripted.attempt(SIGN).stderr
-    assert "no longer needed" in scripted.attempt("study spot-check --kit operator", check=True).stdout
 
 
 def test_fedadam_with_a_tiny_tau_is_refused_or_accurate_on_a_large_model(scripted):

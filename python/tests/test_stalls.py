@@ -22,7 +22,6 @@ TERMS = {
     "inclusion": 100,
     "max_abs_update": 1.0,
     "max_samples": 20000,
-    "answer_deadline_s": 5,
     "clip_norm": "none",
 }
 

@@ -88,8 +88,7 @@ fn client_messages() -> Samples {
 
 fn client_json() -> Samples {
     let mut samples = Samples::new("client-json", protocols().range());
-    let waits =
-        variants!(RetryWait: FixedBound { sites }, WaiverAfterBackup { restored_at }, SameModel { study });
+    let waits = variants!(RetryWait: FixedBound { sites }, WaiverAfterBackup { restored_at }, SameModel { study }, RevisionAfterUpgrade {});
     samples
         .json_from("RetryWait", waits)
         .leave_out::<RetryWait>()

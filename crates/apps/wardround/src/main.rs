@@ -12,7 +12,6 @@ mod plain_words;
 mod pretrained;
 mod session;
 mod shown_model;
-mod study_file;
 
 use std::process::ExitCode;
 

@@ -164,8 +164,7 @@ pub enum Rejection {
     SameModel(Name),
     #[error("version {0} is in the archive already; give the command without `--except {0}`")]
     InArchive(u64),
-    #[error("spot checks are no longer needed, since every upload is now proven before it is counted")]
-    NoSpotChecks,
+
     #[error(
         "the study {0} adds up the same named sums on this model, and the totals of such studies could differ by the numbers \
          of one or two hospitals. Let that study save a version, and then start one that names its hospitals in `sites` and \

@@ -50,7 +50,7 @@ impl Study {
         match act {
             Steering::Pause { at_version } => self.course.pause(at_version, by, shared.audit),
             Steering::Resume => self.resume(by, shared.audit),
-            Steering::SpotCheck => return Err(Rejection::NoSpotChecks),
+
             Steering::AbortRound { round } => _ = self.abort(round, AbortReason::Operator, shared),
             Steering::FormTeams => self.order_teams(by, shared.audit)?,
             Steering::KeepOnNodes { version } => self.versions.keep_on_nodes(version, by, shared.audit)?,

@@ -104,15 +104,6 @@ fn a_pause_lets_the_round_finish_and_starts_no_other() {
 }
 
 #[test]
-fn an_order_for_a_spot_check_is_told_that_none_is_needed() {
-    let mut rig = Rig::new();
-    let lines = rig.events.len();
-    let Outcome::Rejected(rejection) = rig.steer(Steering::SpotCheck) else { panic!("it was taken") };
-    assert!(rejection.to_string().contains("no longer needed"));
-    assert_eq!(rig.events.len(), lines);
-}
-
-#[test]
 fn an_amendment_that_leaves_a_stopped_study_finished_is_rejected() {
     let mut rig = Rig::new();
     let settings = rig.ledger.study().unwrap().settings().clone();

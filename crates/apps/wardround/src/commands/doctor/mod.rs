@@ -18,6 +18,7 @@ use anyhow::{Result, ensure};
 use wardround_client::Client;
 use wardround_identity::{Name, Role, Time};
 use wardround_program::output::Output;
+use wardround_protocol::StudyFile;
 use wardround_protocol::privacy::Unit;
 
 use self::finding::{Finding, Level};
@@ -94,7 +95,7 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
         report(vec![Finding::warning("trainer_not_started", "the trainer was not started", fix)]);
     }
     if !trainer.is_empty() {
-        let study = args.study_file.map(|path| crate::study_file::load(&path)?.define_as_signed(Time::now()));
+        let study = args.study_file.map(|path| StudyFile::load(&path)?.define_as_signed(Time::now()));
         let study = study.transpose()?;
         let variables =
             Vec::from_iter(kit.iter().flat_map(|kit| wardround_site::studies::naming(&kit.name())));

@@ -6,13 +6,13 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use wardround_client::Client;
 use wardround_program::output::Output;
-use wardround_protocol::{Charter, Operation, Steering};
+use wardround_protocol::{Charter, Operation, Steering, StudyFile};
 
 use super::series::Run;
 use crate::session::Session;
 
 pub async fn run(study: &Path, run: Run, session: &Session, output: Output) -> Result<()> {
-    let file = crate::study_file::load(study)?;
+    let file = StudyFile::load(study)?;
     let runs = file.runs.map(|runs| runs as usize);
     let file = run.pick(file, study)?;
     let settings = file.operator_settings()?;

@@ -36,7 +36,7 @@ impl Run {
     }
 
     pub fn file(self, path: &Path) -> Result<StudyFile> {
-        self.pick(crate::study_file::load(path)?, path)
+        self.pick(StudyFile::load(path)?, path)
     }
 
     /// The same for a file that has been loaded from `path` already.

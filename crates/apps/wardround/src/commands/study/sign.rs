@@ -8,7 +8,7 @@ use wardround_identity::{Name, Root, Signed, Time};
 use wardround_plan::ClipNorm;
 use wardround_program::files;
 use wardround_program::output::Output;
-use wardround_protocol::{Charter, Definition, Restoration, RestoreWaiver, RevisionOptions};
+use wardround_protocol::{Charter, Definition, Restoration, RestoreWaiver, RevisionOptions, StudyFile};
 
 use super::series::Run;
 use crate::plain_words::weight_cap::TypicalSite;
@@ -109,7 +109,7 @@ fn define(study: &Path, args: RevisionArgs, root: &Root) -> Result<Definition> {
     let RevisionArgs { revises, expose, renew_teams, run } = args;
     let Some(path) = revises else {
         ensure!(!run.is_given(), "one signature covers all runs of a series; give --run only with --revises");
-        return Ok(crate::study_file::load(study)?.define(Time::now())?);
+        return Ok(StudyFile::load(study)?.define(Time::now())?);
     };
     let old = run.charter(&path)?;
     ensure!(
