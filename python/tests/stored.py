@@ -20,6 +20,8 @@ OLD = ["0.2.0", "0.3.0", "0.3.0-in-format-6"]
 TROUBLED = "0.4.0-troubled"
 # What store_resumed_alliance.py made.
 RESUMED = "0.4.0-resumed"
+# What store_gated_alliance.py made.
+GATED = "0.5.0-gated"
 DAY_S = 24 * 3600
 
 

@@ -43,9 +43,9 @@ def test_the_log_is_kept_and_the_open_study_finishes_whichever_nodes_start_first
     stored.operate("cluster wait")
     finish(stored, "running")
     assert releases.export(stored).startswith(before)
-    assert [line["format"] for line in stored.audit("upgraded")] == [9]
+    assert [line["format"] for line in stored.audit("upgraded")] == [9, 10]
     assert stored.operate("status --study running")["version"] == 4
-    assert sorted(path.name for path in stored.folder.glob("data-*/format-*")) == ["format-9"] * len(NODES)
+    assert sorted(path.name for path in stored.folder.glob("data-*/format-*")) == ["format-10"] * len(NODES)
     verify(stored)
 
 
