@@ -14,6 +14,7 @@ import releases
 import wardround
 from alliance import NODES, SITES
 from cluster import TIMEOUT_S
+from store_alliance import STUDIES
 from stored import ALLIANCES, OLD, SAMPLES, Stored, folders
 
 each_alliance = pytest.mark.parametrize("stored", ALLIANCES, indirect=True)
@@ -30,6 +31,8 @@ def test_the_nodes_and_sites_start_from_their_folders_and_finish_their_rounds(st
             releases.start_site(stored, study, site)
     stored.operate("cluster wait")
     spend_more_of_the_budget(stored)
+    if stored.name == "0.3.0-in-format-6":
+        give_teams_by_a_revision(stored)
     for study in "sealed", "open", "private":
         for site in SITES:
             assert stored.processes[f"{study}-{site}"].wait(TIMEOUT_S) == 0, stored.log(f"{study}-{site}")
@@ -52,6 +55,17 @@ def test_the_nodes_and_sites_start_from_their_folders_and_finish_their_rounds(st
     for study in "sealed", "open":
         stores = folder / "backup/models", folder / "archive"
         assert releases.check_versions(releases.export(stored), study, *stores) == 4
+
+
+def give_teams_by_a_revision(stored: Stored) -> None:
+    """This study has a fourth site, and its release did not keep the weights of the other three."""
+    assert "--revises" in stored.attempt("status --study open --kit operator").stdout
+    stored.write_study(name="open", accepted_risks=["same_model"], sites=list(SITES), **STUDIES["open"])
+    stored.operate("model get --study open --version 0 --out first.safetensors")
+    stored.run("study sign study.toml --revises open.charter.json --root root --out revision.json")
+    stored.operate("study revise revision.json")
+    for site in SITES:
+        stored.run(f"approve revision.json --kit {site}")
 
 
 def read_the_old_lines(stored: Stored) -> None:

@@ -3,6 +3,8 @@
 store_troubled_alliance.py says what has happened to it.
 """
 
+import json
+
 import pytest
 
 import releases
@@ -26,6 +28,16 @@ def finish(stored: Stored, study: str, sites=SITES) -> None:
         releases.start_site(stored, study, site)
     for site in sites:
         assert stored.processes[f"{study}-{site}"].wait(TIMEOUT_S) == 0, stored.log(f"{study}-{site}")
+
+
+def revise(stored: Stored, study: str, hospitals, **keys) -> None:
+    """The root signs the study's file anew with these keys added, and the hospitals approve that."""
+    path = stored.folder / f"{study}.toml"
+    path.write_text("".join(f"{key} = {json.dumps(it)}\n" for key, it in keys.items()) + path.read_text())
+    stored.run(f"study sign {study}.toml --revises {study}.json --root root --out revision.json")
+    stored.operate(f"study revise revision.json")
+    for site in hospitals:
+        stored.run(f"approve revision.json --kit {site}")
 
 
 def verify(stored: Stored) -> None:
@@ -65,14 +77,16 @@ def test_an_undone_renewal_and_a_lost_amendment_can_be_repeated(stored):
 
 
 @troubled
-def test_a_study_that_dropped_three_sites_goes_on_with_one_set(stored):
+def test_a_study_that_dropped_three_sites_goes_on_with_one_team_once_it_is_revised(stored):
     upgrade(stored)
     stored.operate("study resume --study sums")
+    assert "--revises" in stored.attempt("status --study sums --kit operator").stdout
+    revise(stored, "sums", SIX_SITES, sites=list(SIX_SITES))
     finish(stored, "sums", SIX_SITES)
     counted = [line["sites"] for line in stored.audit("saved") if line["study"] == "sums"]
-    assert len(counted) == 5 and all(sites == counted[1] for sites in counted[1:])
+    assert len(counted) == 5 and counted[2:] == [list(SIX_SITES)] * 3
     stored.operate("model get --study sums --out last.safetensors")
-    assert wardround.load_sums(stored.folder / "last.safetensors")["sites"] == len(counted[1])
+    assert wardround.load_sums(stored.folder / "last.safetensors")["sites"] == len(SIX_SITES)
     verify(stored)
 
 
@@ -80,6 +94,7 @@ def test_a_study_that_dropped_three_sites_goes_on_with_one_set(stored):
 def test_newest_versions_that_nobody_has_stop_no_other_work_and_can_be_replaced(stored):
     upgrade(stored)
     begin(stored, "later")
+    stored.operate("study form-teams --study later")
     advance(stored, "later", 1)
     go_back(stored, "skipped", 3)
     hashes = [version["hash"] for version in stored.operate("model list --study skipped")]
@@ -92,5 +107,6 @@ def test_newest_versions_that_nobody_has_stop_no_other_work_and_can_be_replaced(
 @pytest.mark.parametrize("stored", [RESUMED], indirect=True)
 def test_a_rule_keeps_the_version_that_reached_the_target_before_the_upgrade(stored):
     upgrade(stored)
+    stored.operate("study keep rule.json")
     finish(stored, "running")
     assert [it["version"] for it in stored.operate("model list") if not it["deleted"]] == [0, 3, 4]

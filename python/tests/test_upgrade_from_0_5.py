@@ -1,5 +1,6 @@
 """This release takes over a cluster of 0.5.0 that has used its gate. store_gated_alliance.py has its story."""
 
+import json
 import shutil
 
 import numpy as np
@@ -9,9 +10,10 @@ import releases
 import wardround
 from alliance import NODES, command
 from cluster import wait_for
-from store_troubled_alliance import kill
+from store_gated_alliance import FIVE_SITES
+from store_troubled_alliance import kill, wait_until
 from stored import GATED, Stored
-from test_upgrade import finish, verify
+from test_upgrade import finish, revise, verify
 
 pytestmark = pytest.mark.parametrize("stored", [GATED], indirect=True)
 
@@ -19,16 +21,17 @@ pytestmark = pytest.mark.parametrize("stored", [GATED], indirect=True)
 NEWEST = {"waived": 5, "capped": 1, "noised": 1, "running": 2, "unsaved": 1}
 # By the step of a node's upgrade: the file, and the system calls at the first of which the node is killed.
 STEPS = {
-    "before the new mark": ("format-10", "rename,renameat,renameat2"),
+    "before the new mark": ("stocked", "unlink,unlinkat"),
     "with both marks": ("format-9", "unlink,unlinkat"),
     "at the first write to the log": ("log/log.wal", "pwrite64"),
     "at the first audit line": ("audit/audit.jsonl", "pwrite64,write"),
 }
 
 
-def start(stored: Stored, nodes=NODES, killed_at: str | None = None) -> None:
-    for node in nodes:
-        words = command(f"node --kit node-{node} --data data-{node} --validate 'sh validate.sh'")
+def start(stored: Stored, trusted=(), killed_at: str | None = None) -> None:
+    for node in NODES:
+        options = "--trust-disk" if node in trusted else ""
+        words = command(f"node --kit node-{node} --data data-{node} --validate 'sh validate.sh' {options}")
         if killed_at:
             file, calls = STEPS[killed_at]
             paths = [f"-P{folder}data-{node}/{file}" for folder in ("", f"{stored.folder}/")]
@@ -84,7 +87,8 @@ def test_an_upgrade_that_is_killed_is_finished_at_the_next_start(stored, step):
 def test_the_replica_that_was_behind_may_also_have_lost_its_folder(stored):
     before = old_log(stored)
     shutil.rmtree(stored.folder / "data-3")
-    start(stored)
+    # A stored cluster is like one that has lost power, so two replicas need this option to start alone.
+    start(stored, trusted=(1, 2))
     check_that_nothing_is_lost(stored, before)
 
 
@@ -102,9 +106,29 @@ def test_studies_with_noise_or_with_all_their_sites_go_on_with_the_weights_that_
     verify(stored)
 
 
+@pytest.mark.parametrize("risks", [[], ["changing_sites"]])
+def test_a_study_whose_sites_changed_waits_until_a_revision_gives_it_teams_or_accepts_the_risk(stored, risks):
+    start(stored)
+    stored.operate("study resume --study waived")
+    for site in FIVE_SITES:
+        releases.start_site(stored, "waived", site)
+    wait_until(stored, "waived", sites_online=len(FIVE_SITES))
+    assert "study sign --revises" in stored.attempt("status --study waived --kit operator").stdout
+    revise(stored, "waived", FIVE_SITES, accepted_risks=risks)
+    wait_until(stored, "waived", finished=True)
+    lines = [json.loads(line) for line in releases.export(stored).splitlines()]
+    kinds = [line["kind"] for line in lines if line.get("study") == "waived" or line["kind"] == "upgraded"]
+    assert "invited" not in kinds[kinds.index("upgraded") : kinds.index("revised")]
+    assert ("teams_formed" in kinds) == (not risks)
+    assert stored.operate("status --study waived")["version"] == 8
+    verify(stored)
+
+
 def test_the_backup_is_restored_with_its_deletions_and_its_revocation(stored):
     for node in NODES:
         shutil.rmtree(stored.folder / f"data-{node}")
+    for seen in stored.folder.glob("operator/seen-version-*"):
+        seen.unlink()
     stored.run("cluster restore backup --kit node-1 --data data-1")
     start(stored)
     stored.operate("cluster wait")
