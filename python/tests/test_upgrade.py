@@ -35,7 +35,7 @@ def revise(stored: Stored, study: str, hospitals, **keys) -> None:
     path = stored.folder / f"{study}.toml"
     path.write_text("".join(f"{key} = {json.dumps(it)}\n" for key, it in keys.items()) + path.read_text())
     stored.run(f"study sign {study}.toml --revises {study}.json --root root --out revision.json")
-    stored.operate(f"study revise revision.json")
+    stored.operate("study revise revision.json")
     for site in hospitals:
         stored.run(f"approve revision.json --kit {site}")
 

@@ -1,4 +1,4 @@
-"""This release takes over a cluster of 0.5.0 that has used its gate. store_gated_alliance.py has its story."""
+"""This release takes over a cluster of 0.5.0 that has used its gate, as store_gated_alliance.py tells."""
 
 import json
 import shutil

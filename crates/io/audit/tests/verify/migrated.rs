@@ -8,13 +8,19 @@ use wardround_protocol::{AbortReason, AllianceEvent, Event, Members, PrivacySpen
 use crate::old_log::{DEADLINE_MS, OldLog, same};
 use crate::old_rules::exempted_after;
 use crate::story::*;
+use crate::teams::team;
 
 /// The old log is migrated, `between` follow, and round 9 saves this version from these sites.
 fn going_on(old: &OldLog, between: &[Event], version: u64, sites: &str) -> Story {
     let is_raised = old.lines.iter().any(|line| line.contains("format_raised"));
     let mut story = old.migrate(if is_raised { 7 } else { 6 });
     between.iter().for_each(|event| story.add("between", event.clone()));
+    if old.terms().has_teams() {
+        story.add("teams", Event::TeamsFormed { teams: vec![team(sites)], from_study: None });
+    }
     story.begin_round(9, version - 1, sites);
+    let Event::Invited { sites: invited, .. } = story.event("9 invite") else { unreachable!() };
+    *invited = sites.split(' ').map(name).collect();
     story.end_round(9, version, sites);
     story.events.push(("end".into(), Step::Sign));
     story.sign_uploads_for(old.terms().digest());

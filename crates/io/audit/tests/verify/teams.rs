@@ -77,6 +77,6 @@ fn with_teams() -> Charter {
     Charter { accepted_risks: Default::default(), ..charter() }
 }
 
-fn team(sites: &str) -> Team {
+pub fn team(sites: &str) -> Team {
     Team(names(sites).into_iter().map(|site| (site, 100)).collect())
 }
