@@ -1075,7 +1075,7 @@ components:
       description: Why the study waits for the root. Only operators and auditors are told.
       type: object
       properties:
-        for: {enum: [waiver_after_backup, same_model, fixed_bound]}
+        for: {enum: [waiver_after_backup, revision_after_upgrade, same_model, fixed_bound]}
         study: {$ref: "#/components/schemas/Name"}
         restored_at: {$ref: "#/components/schemas/Count"}
         sites: {type: array, items: {$ref: "#/components/schemas/Name"}}

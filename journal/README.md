@@ -97,6 +97,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [A replica with a thin link steps aside](thin-link.md)
 - [One list of reasons to keep a version](reasons-to-keep.md)
 - [The step from format 8 to format 9](format-9.md)
+- [The step to format 10, with a frozen 0.5.0](format-10.md)
 
 ## The site
 

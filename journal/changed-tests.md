@@ -1836,3 +1836,19 @@ The liar in `test_one_sites_false_loss_does_not_end_the_study`, and in the expec
 | The survey of fields in `binding` | It has a study with teams | **No recording has a resting or a former site,** so those two fields rest on the invitation's digest. |
 | The tests of `plan`'s forecast | They pass `--changing-sites` | A further test has the default. |
 The attack in `test_subtracted_figures.py` now weighs the losses as the study does, and its two studies accept `changing_sites`, since a team would wait for the site that leaves. Its expected failure still shows that site's loss.
+
+## The step to format 10
+
+[The decision](format-10.md) took the rules of format 8 out of the running ledger, and has the upgrade abort open rounds. A row in bold promises less than before.
+
+| Tests | Change | What replaces them |
+|---|---|---|
+| The ledger's `upgrade.rs` | Moved | `old_logs` replays the same logs and 410 of 0.5.0, and also upgrades and verifies each. |
+| `a_round_goes_on_across_the_upgrade_at_any_stage`, and the stored alliances of 0.4.0 and 0.5.0 | **An open round is now aborted** | They demand exactly those aborts, and the same versions as before. |
+| Tests that drove the running ledger in format 8: `idle_across_the_upgrade.rs`, three of `histories`, three of `gate.rs`, two each of `other_training.rs` and `choosing.rs`, one each of `deletion.rs`, `targets.rs` and `new_records.rs`, and the halves of some loops | Deleted | Their rules are frozen, and the recorded logs hold the frozen ledger to the snapshots that those tests led to. **No seeded history crosses the upgrade any more.** |
+| `a_nodes_check_of_a_signature_counts_only_if_it_used_the_sites_present_key` | Deleted | An entry no longer carries a node's check. |
+| `a_suspect_of_sabotage_is_invited_only_once_the_migration_has_excused_it` | It checks only whom the migration may excuse | **The upgrade ends every inquest,** so nobody stays a suspect. |
+| The verifier's other `migrated` tests | The study gets a team, and the story two `upgraded` lines | They expect the same flaws. |
+| In `test_upgrade.py`, the study that dropped three sites. In `test_stored_alliances.py`, `open` in format 6 | They must wait, and are then revised | The first now demands all six sites in each later sum. |
+| In `test_upgrade.py`, the rule that keeps a target's version, and the later study | The rule is given again, and the teams are ordered | Their checks are unchanged. |
+| Three tests of keys and commands that did nothing | Deleted with those | Nothing needs them. |

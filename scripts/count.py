@@ -71,11 +71,12 @@ def fields(wanted: list[str], code: str) -> Iterator[str]:
 def lines(crates: Crates) -> dict[str, int]:
     """With comments and blank lines, and without tests."""
     each = {name: sum(text.count("\n") for text in files.values()) for name, files in crates.items()}
-    total, frozen, migration = sum(each.values()), each.get("legacy", 0), each.get("migration", 0)
+    total, frozen = sum(each.values()), each.get("legacy", 0) + each.get("legacy-0-5", 0)
+    migration = each.get("migration", 0) + each.get("upgrade", 0)
     return {
         "Lines of product code": total,
-        "In the frozen crate `legacy`": frozen,
-        "In the crate `migration`": migration,
+        "In the frozen crates": frozen,
+        "In the crates `migration` and `upgrade`": migration,
         "In all other crates": total - frozen - migration,
     }
 

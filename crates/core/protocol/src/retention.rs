@@ -32,8 +32,7 @@ impl Retention {
 
     /// Whether the rule keeps this version however old it gets.
     ///
-    /// A restore from a backup changes the numbers of the versions to come, so a named version is known by its step. Format 8
-    /// compared the numbers.
+    /// A restore from a backup changes the numbers of the versions to come, so a named version is known by its step.
     pub fn keeps_for_good(&self, version: u64) -> bool {
         let step = step_of(version);
         let has_named_step = || {

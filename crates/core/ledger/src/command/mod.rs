@@ -120,7 +120,6 @@ pub enum Command {
         location: String,
     },
     /// `storing_nodes` have an archived version on disk again, and keep it until the study has the version `until`.
-    /// In format 8, that is the number of a round.
     Recall {
         study: Digest,
         version: u64,

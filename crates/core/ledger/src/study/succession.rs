@@ -38,8 +38,7 @@ impl Study {
             study.between_rounds(audit);
         }
         study.import_teams(old.counted, audit);
-        // The old release may have missed a forced start that gave up a later rule.
-        study.suspend_keep_rule();
+
         study
     }
 

@@ -77,7 +77,6 @@ impl Rounds {
 
     pub fn take_batch(&mut self, batch: Batch, shared: &mut Shared) -> Outcome {
         let (roster, now) = (&*shared.roster, shared.audit.at);
-        // In format 8, the replicas took the word of the batch's maker for the signatures.
         let checks_signatures = !is_planted(Bug::UploadSignatureNotChecked);
         let is_forged = |proven: &ProvenUpload| {
             checks_signatures

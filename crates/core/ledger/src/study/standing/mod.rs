@@ -30,7 +30,7 @@ const FIRST_SUSPICION: Duration = Duration::from_secs(300);
 pub struct Suspicions {
     inquests: Inquests,
     rejected_sums: RejectedSums,
-    /// When a sum was last spoiled, or else when format 9 began. Without it, no suspicion ends with time.
+    /// When a sum was last spoiled. Without it, no suspicion ends with time.
     last_spoiled_at: Option<Time>,
 }
 
