@@ -297,3 +297,17 @@ def test_it_finishes_the_studies_that_each_release_has_left_in_mid_round(stored)
     assert f"open-a-3 {3 * plain_trainer.LOCAL_STEP}" in (folder / "tasks.log").read_text().splitlines()
     assert (folder / "open-a.state/receipts.jsonl").read_text().startswith(receipts)
     assert not stored.audit("withdrew") and not (folder / "open-a.state/studies").exists()
+
+
+def test_a_revision_keeps_the_studys_folder_and_brings_in_a_hospital_whose_agent_is_running(platform):
+    platform.open()
+    platform.enrol_sites(["d"])
+    platform.serve(*SITES, "d")
+    platform.launch("first", sites=list(SITES))
+    platform.reach("first", 2)
+    (platform.folder / "first.json").rename(platform.folder / "charter.json")
+    everyone = [*SITES, "d"]
+    platform.revise(everyone, sites=everyone, invite=4, quorum=4, rounds=3)
+    platform.reach("first", 3)
+    assert platform.audit("saved")[-1]["sites"] == everyone
+    platform.assert_lost_no_local_tensors("first")

@@ -146,7 +146,9 @@ fn approve(approvals: &Approvals, runs: &[&Charter]) -> Result<String> {
     };
     Ok(match replaced {
         Some(before) => {
-            format!("Approved {name}, in place of its charter {before}.{dropped} Start the agent again.")
+            format!(
+                "Approved {name}, in place of its charter {before}.{dropped} Start the agent again, unless it runs with --all."
+            )
         }
         None if runs[0].revision.is_some() => format!(
             "Approved revision {} of {name}. A running agent follows it by itself. To leave the study, run `wardround approve \
