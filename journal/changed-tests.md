@@ -1831,6 +1831,8 @@ The liar in `test_one_sites_false_loss_does_not_end_the_study`, and in the expec
 | `test_one_ordinary_dropout_does_not_give_another_hospital_that_sites_update`, an expected failure | Replaced by `test_teams.py` | It takes the best linear combination of all steps and the spy's own updates, in five scenes, and must fail with teams of one. |
 | `an_aborted_sum_is_not_opened_again_once_another_site_is_the_idle_one`, an expected failure | Moved to the ledger's `teams.rs`, under the default | It now passes, and demands that six attempts save nothing. |
 | `test_the_audit_log_does_not_show_which_sites_kept_still` | It accepts `changing_sites` | **With teams, an idle site withdraws under its name.** |
+| `test_open_copies.py` | The case in which a study with named sums does without a site before its first version is gone, and a site that holds its only tensor back may withdraw as `idle` | Such a study is now one team. The site must still be the only one that is named. |
+| `test_a_step_is_not_repeated_without_two_shown_sites_and_one_other` | It expected the gate to refuse going back | It now demands that the study then waits, and invites no round. |
 | The simulation's checks of closing, of verdicts and of uploads that are sent again | They excuse a site whose mate has had trouble or has withdrawn | A site without mates is judged as before. |
 | The simulation's revocations | With teams, only if the other teams are a quorum | Its operator signs no revision for a leaver. |
 | The survey of fields in `binding` | It has a study with teams | **No recording has a resting or a former site,** so those two fields rest on the invitation's digest. |

@@ -25,15 +25,16 @@ def difference(one: dict, other: dict) -> float | None:
 
 def test_a_step_is_not_repeated_without_two_shown_sites_and_one_other(scripted):
     scripted.open(EVALUATES, samples=[100] * 8)
-    scripted.play(1, quorum=5, expected_training_s=600, disclosure={"shown_sites": ["s0", "s1"]})
+    scripted.play(1, quorum=5, teams=True, expected_training_s=600, disclosure={"shown_sites": ["s0", "s1"]})
     assert scripted.audit("saved")[0]["sites"] == scripted.sites
     for site in ("s0", "s1", "s2"):
         scripted.operate(f"roster revoke {site}")
     scripted.run(
         "study sign-restore charter.json --root root --out back.json --from-version 0 --at-version 1"
     )
-    refused = scripted.attempt("study restore back.json --kit operator --timeout 300s")
-    assert refused.returncode != 0 and "could expose the update of s0, s1, s2" in refused.stderr
+    scripted.operate("study restore back.json")
+    assert "No longer in the study: s0, s1, s2" in scripted.operate("study resume")["waits"]
+    assert len(scripted.audit("invited")) == len(scripted.audit("aborted")) + 1
 
 
 @pytest.mark.parametrize(

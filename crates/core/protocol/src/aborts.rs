@@ -101,7 +101,9 @@ fn why_withdrawn(cause: WithdrawalCause) -> &'static str {
             "with an update of only a few distinct values, such as signs or a few steps of Adam; the site's log names \
              the tensor. Sign a study with blur = [\"*\"], or else with accepted_risks = [\"few_values\"]"
         }
-        WithdrawalCause::Idle => "because the trainer did not change the model",
+        WithdrawalCause::Idle => {
+            "because the trainer did not change the model, or with named sums changed it only by a few distinct values"
+        }
         WithdrawalCause::NoSamples => "because the trainer declared no samples",
         WithdrawalCause::LocalTensorsMissing => "for want of its local tensors",
     }

@@ -56,7 +56,7 @@ pub enum MaskError {
     Tensor { name: String, error: UpdateError },
     #[error(
         "the trainer did not change the model, while other sites did. Its zeros would hide none of the sites in its team, so \
-         the round goes without them all"
+         the round goes without them all. With named sums, a change of only a few distinct values counts as none"
     )]
     Idle,
     #[error("the model that was trained on cannot be read: {0}")]

@@ -209,6 +209,11 @@ impl<T: Trainer, L: Link> Driver<T, L> {
                 self.check_approval(site_events).await?;
                 self.revisions.hear(site_events).await?;
                 self.policy_filter.filter(&site, site_events);
+                let in_force = self.revisions.charter();
+                if let Some(charter) = in_force.filter(|it| it.has_teams() && !self.policy_filter.allows(it))
+                {
+                    self.policy_filter.judge(&site, charter);
+                }
                 self.await_changing_samples();
                 let may_join = self.trainer_ready.is_cancelled()
                     && self.policy_filter.trains_now()

@@ -32,28 +32,29 @@ impl PolicyFilter {
 
     /// Drops an invitation to a study that the policy forbids.
     pub fn filter(&mut self, site: &Site, site_events: &mut SiteEvents) {
-        site_events.events.retain(|event| {
-            let SiteEvent::Invited(invitation) = event else { return true };
-            let charter = &invitation.charter.body;
-            // The state machine deals with any other charter.
-            let its_series = charter.series.as_ref().map(|series| &series.name);
-            if self.series.is_some()
-                && self.series.as_ref() != its_series
-                && charter.digest() == self.approved
-            {
-                self.is_outside_series = true;
-                return false;
-            }
-            if let Err(refusal) = self.policy.check(charter, &self.me)
-                && charter.digest() == self.approved
-            {
-                if self.refusal.replace(refusal.clone()).is_none() && site.may_owe_answers() {
-                    warn!("{refusal}. The agent stays until no inquest can ask about its earlier rounds");
-                }
-                return false;
-            }
-            true
+        site_events.events.retain(|event| match event {
+            SiteEvent::Invited(invitation) => self.judge(site, &invitation.charter.body),
+            _ => true,
         });
+    }
+
+    /// Whether the site may work under this charter. If not, [`Self::check`] ends the agent. A site that declares no weight
+    /// gets no team and so no invitation, so this must also see the charter that comes with a poll.
+    pub fn judge(&mut self, site: &Site, charter: &Charter) -> bool {
+        // The state machine deals with any other charter.
+        if charter.digest() != self.approved {
+            return true;
+        }
+        let its_series = charter.series.as_ref().map(|series| &series.name);
+        if self.series.is_some() && self.series.as_ref() != its_series {
+            self.is_outside_series = true;
+            return false;
+        }
+        let Err(refusal) = self.policy.check(charter, &self.me) else { return true };
+        if self.refusal.replace(refusal.clone()).is_none() && site.may_owe_answers() {
+            warn!("{refusal}. The agent stays until no inquest can ask about its earlier rounds");
+        }
+        false
     }
 
     /// Whether the site may join a new round. One that it joined within its hours is finished, also after a reboot.
