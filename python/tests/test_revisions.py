@@ -109,7 +109,7 @@ def test_a_finished_study_goes_on_with_its_optimizer_and_its_local_tensors(scrip
 def test_the_spent_budget_stays_spent(scripted):
     privacy = {"unit": "hospital", "epsilon": 8, "delta": 1e-6, "clip": 1.0, "uploads": 10}
     scripted.open(samples=[100] * 4)
-    scripted.play(1, rounds=3, privacy=privacy, settings={"lr": 1})
+    scripted.play(1, rounds=3, expected_training_s=5, privacy=privacy, settings={"lr": 1})
     scripted.revise(scripted.sites, settings={"lr": 2})
     scripted.advance(1)
     first, second = (line["epsilon_spent"] for line in scripted.audit("saved"))

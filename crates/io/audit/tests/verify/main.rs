@@ -11,6 +11,7 @@ mod migrated;
 mod old_log;
 mod old_rules;
 mod retries;
+mod revisions;
 mod rotation;
 mod scale;
 mod stored;

@@ -73,7 +73,7 @@ fn story(teams: &[&str], counted: &str) -> Story {
     story
 }
 
-fn with_teams() -> Charter {
+pub fn with_teams() -> Charter {
     Charter { accepted_risks: Default::default(), ..charter() }
 }
 
