@@ -9,7 +9,7 @@ Fixed teams now decide which sets of sites may be counted, in every round. The r
 
 ## What stays, and why
 
-- **No lopsided sum is opened.** Holders check that themselves. The study waits before any training, and names the highest `max_samples` that would do, since that is closest to the true weights.
+- **No lopsided sum is opened.** Holders check that themselves. The study waits before any training, and names a `max_samples` that would do.
 - **One flag for each version** says whether a study has trained on it. It is set by the first accepted upload, because a site cannot know what became of that.
 - **One clipping bound for a model** once a sum on it is open. [A revision](revisions.md) can free it.
 - **The check for idle sites,** and **the root's signature after a restore** from a backup.

@@ -31,7 +31,7 @@ def test_no_sum_is_opened_in_which_only_one_or_two_sites_moved(scripted, movers)
 
 def test_three_sites_that_moved_are_enough(scripted):
     scripted.open(f"if site < 3: {SMALL_STEPS}", samples=[100] * 4)
-    assert scripted.saves(1)
+    assert scripted.saves(1, teams=False)
 
 
 def test_no_sum_is_opened_in_which_one_site_has_nine_tenths_of_the_weight(scripted):
@@ -95,7 +95,7 @@ def test_a_site_with_no_samples_does_not_count_towards_the_quorum(scripted):
     unchecked = "from wardround._connect import _source, _tasks\n"
     unchecked += "import wardround\nwardround.connect = lambda samples: _tasks(_source(), samples, False)\n"
     scripted.write("train.py", unchecked + (scripted.folder / "train.py").read_text())
-    assert is_kept_closed(scripted, "declared no samples")
+    assert is_kept_closed(scripted, "declared no samples", teams=False)
     assert {(line["site"], line["cause"]) for line in scripted.audit("withdrew")} == {("s3", "no_samples")}
 
 

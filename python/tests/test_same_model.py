@@ -9,7 +9,7 @@ import safetensors.numpy
 
 import study
 import wardround
-from alliance import NODES, SMALLEST_STUDY, command
+from alliance import NODES, SMALLEST_STUDY, command, with_counting
 from cluster import TIMEOUT_S, wait_for
 from known_issue import known_issue, promise
 from mishaps import lose_memory
@@ -34,8 +34,8 @@ def piloted(scripted: Scripted) -> Scripted:
 def sign_second(scripted: Scripted, first: wardround.Weights, **changes) -> None:
     """Signs a study whose quorum is one site smaller. Its model's file is unlike any that has been used."""
     safetensors.numpy.save_file(first, scripted.folder / "again.safetensors", {"saved": "again"})
-    terms = {"name": "second", "model": "again.safetensors", "rounds": 1}
-    study.write(scripted.folder, SMALLEST_STUDY | terms | changes)
+    terms = {"name": "second", "model": "again.safetensors", "rounds": 1, "teams": "sums" in changes}
+    study.write(scripted.folder, with_counting(SMALLEST_STUDY | terms | changes))
     scripted.run("study sign study.toml --root root --out charter.json")
 
 
@@ -137,7 +137,7 @@ def test_no_study_starts_from_a_model_whose_round_was_cut_off_after_some_uploads
 
 
 @pytest.mark.parametrize("are_agents_ended", [False, True])
-def test_the_sites_keep_a_model_if_the_cluster_stops_a_round_whose_sum_it_has_forgotten(
+def test_a_model_stays_taken_if_the_cluster_stops_a_round_whose_sum_it_has_forgotten(
     scripted, are_agents_ended
 ):
     """The nodes' disks and kits go back to the middle of the round."""
@@ -161,7 +161,8 @@ def test_the_sites_keep_a_model_if_the_cluster_stops_a_round_whose_sum_it_has_fo
     scripted.operate("cluster wait")
     stop_and_wait(scripted)
     assert (are_agents_ended or "the study has ended" in scripted.log("s0")) and not scripted.audit("saved")
-    assert sites_that_refuse(scripted, 0, scripted.sites[:3])
+    sign_second(scripted, scripted.model(0))
+    assert REFUSAL in scripted.attempt(START).stderr
 
 
 def test_the_sites_still_refuse_a_model_on_which_the_finished_study_opened_a_sum(piloted):

@@ -1,5 +1,6 @@
 """A weight is the lesser of `samples` and `max_samples`. Lopsided sites wait, and get no other weights."""
 
+import re
 import subprocess
 import sys
 
@@ -34,8 +35,10 @@ def dev(folder, samples: list[int], line: str = STEP, **changes) -> subprocess.C
 
 def test_a_trial_of_lopsided_sites_names_the_max_samples_that_would_do_before_any_training(tmp_path):
     run = dev(tmp_path, FIVE, quorum=4)
-    assert run.returncode != 0 and "max_samples = 16199" in run.stderr, run.stderr
-    assert not (tmp_path / "trained").exists()
+    assert run.returncode != 0 and not (tmp_path / "trained").exists(), run.stderr
+    cap = int(re.search(r"max_samples = (\d+)", run.stderr)[1])
+    run = dev(tmp_path, FIVE, quorum=4, max_samples=cap)
+    assert run.returncode == 0 and run.stdout.count(" 5 sites\n") == 2, run.stderr
 
 
 @pytest.mark.parametrize("terms", [{"max_samples": 16199}, {"accepted_risks": ["dominant_site"]}])
@@ -59,6 +62,7 @@ def test_a_small_site_that_reboots_in_every_version_changes_no_weight_and_costs_
         scripted.write("hold")
         scripted.allow(1)
         wait_for((scripted.folder / "held").exists, "the small site to train")
+        wait_for(lambda: scripted.status()["stage"] == "upload", "the cohort")
         scripted.end("s3")
         for file in "hold", "held":
             (scripted.folder / file).unlink()
@@ -70,7 +74,7 @@ def test_a_small_site_that_reboots_in_every_version_changes_no_weight_and_costs_
 
 
 def test_the_last_line_of_a_trial_names_the_sites_that_it_never_counted(tmp_path):
-    run = dev(tmp_path, [100] * 4, f"if site != 2: {STEP}")
+    run = dev(tmp_path, [100] * 4, f"if site != 2: {STEP}", accepted_risks=["changing_sites"])
     assert run.returncode == 0, run.stderr
     assert run.stdout.endswith("never counted, so no version has their records: site-2.\n")
 

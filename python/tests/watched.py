@@ -54,6 +54,8 @@ def watched(folder: Path, enrolled: int = 3) -> Iterator[Cluster]:
     with Cluster(folder, study.write(folder, terms), enrolled) as cluster:
         for site in range(3):
             cluster.start_site(site, [sys.executable, "-c", TRAINER, site, folder / "gate"])
+        if enrolled > 3:
+            cluster.ask("study", "form-teams")
         yield cluster
 
 
