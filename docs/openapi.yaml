@@ -308,7 +308,7 @@ paths:
     get:
       summary: The charters and revisions of each study that the caller belongs to, or that a proposed revision adds it to
       tags: [read]
-      x-roles: [operator, auditor, reader, site]
+      x-roles: [site, reader, auditor, operator, node]
       responses:
         "200":
           description: One entry for each study.

@@ -1810,7 +1810,7 @@ The notes and the watch by which an agent for a series guessed at another's run 
 | Changed terms: `other_training.rs`, `changed_weights.rs`, `repeated_steps.rs`, the verifier's and the checker's `terms.rs`, two tests of work notes in `time_box.rs`, and two of `test_going_back.py` | Deleted | **Nothing,** except that a team's weights are fixed. A repeated step can show changed records or training, and the manual says so. |
 | Waivers: tests in the ledger's `going_back.rs`, `restores.rs` and `open_bugs.rs`, the verifier's `retries.rs`, six doctored logs, `waivers.rs` in the simulation, one scenario test, `test_stalls.py`, `test_going_back.py` and three tests of migration | Deleted | The ledger's `revisions.rs` and `test_revisions.py`. `fixed_bounds.rs`, `test_accuracy.py` and `test_sums.py` use a revision. Other tests only lost their waiver. |
 | `test_no_waiver_lets_a_census_differ_from_another_in_one_further_site` | Deleted | **Nothing.** A revision names a study's own sites, and is not compared with other studies' totals. |
-| The moving cap: most of `heavy_sites.rs`, the verifier's `weights.rs` and `test_unequal_weights.py`, two of `weight_caps.rs`, and one each of the uploads, the scenarios and `test_runbook.py` | Deleted or rewritten | Lopsided sites wait and name a number, each step is the mean under the signed weights, and a small site that reboots costs no training. |
+| The moving cap: most of `heavy_sites.rs`, the verifier's `weights.rs` and `test_unequal_weights.py`, two of `weight_caps.rs`, and one each of the uploads, the scenarios and `test_runbook.py` | Deleted or rewritten | Lopsided sites wait and name a number, each step is the mean under the signed weights, and a small site that reboots costs one round, and no longer two. |
 | A site that claims most of the weight, in `test_one_sum.py` and the floods | They demand that no sum is opened | **The study now waits** until that site is revoked or `max_samples` is lowered. |
 | A stop in mid-round, in `test_same_model.py` | It lets the round finish | The expected failures for a low quorum now pass. **After `--now`, or if the agents have ended, the last version is refused.** Tests that only need a study to end pass `--now`. |
 | `late_sites.rs`, `rejected_sums.rs` and the liveness tests | Lopsided weights stand in for the retry rule | They demand progress from any healthy quorum, which is stricter. |

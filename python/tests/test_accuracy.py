@@ -168,7 +168,8 @@ def test_fixed_bounds_that_would_clip_every_site_hold_the_study_until_a_revision
     """)
     scripted.play(1)
     scripted.write("veto")
-    assert "--revises" in wait_for_repeat(scripted, "bounds_fixed")
+    wait_for_repeat(scripted, "bounds_fixed")
+    wait_for(lambda: "--revises" in scripted.attempt("status --kit operator").stdout, "the advice")
     assert scripted.status()["version"] == 1
 
     scripted.write("hold")

@@ -191,7 +191,7 @@ def test_a_study_waits_for_a_site_that_drops_out_until_it_returns_or_a_revision_
     scripted.play(1, sums=COUNT, quorum=3)
     scripted.end("s4")
     scripted.allow(1)
-    wait_for(lambda: "for s4" in scripted.attempt("status --kit operator").stdout, "the wait")
+    wait_for(lambda: "Offline: s4" in scripted.attempt("status --kit operator").stdout, "the wait")
     assert not within(5, lambda: scripted.status()["version"] > 1)
     scripted.start_agents("s4")
     scripted.wait_for_version(2)
