@@ -10,7 +10,6 @@ import numpy as np
 import study
 import wardround
 from cluster import Cluster, wait_for
-from test_waiting import restart, wait_until_led
 
 TERMS = {
     "name": "test",
@@ -23,6 +22,7 @@ TERMS = {
     "max_abs_update": 1.0,
     "max_samples": 20000,
     "clip_norm": "none",
+    "accepted_risks": ["changing_sites"],
 }
 
 # From version 2 on, site 0 multiplies its update by `boost`, and takes no part in any retry.
@@ -42,14 +42,11 @@ for task in wardround.connect(samples=10):
 
 
 @contextlib.contextmanager
-def paused_study(folder, boost: float, *node_options: str):
+def paused_study(folder, boost: float):
     (folder / "train.py").write_text(SULKER)
     wardround.save_model({"w": np.zeros(100_000, np.float32)}, folder / TERMS["model"])
     with Cluster(folder, study.write(folder, TERMS), TERMS["invite"]) as cluster:
         cluster.steer("pause")
-        if node_options:
-            restart(cluster, [1, 2, 3], *node_options)
-            wait_until_led(cluster, [1, 2, 3])
         for site in range(TERMS["invite"]):
             cluster.start_site(site, [sys.executable, folder / "train.py", site, boost])
         wait_for(lambda: cluster.status()["sites_online"] == TERMS["invite"], "the sites")
