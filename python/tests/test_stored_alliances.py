@@ -44,7 +44,11 @@ def test_the_nodes_and_sites_start_from_their_folders_and_finish_their_rounds(st
     ]
     withdrew = [(line["study"], line["site"]) for line in stored.audit("withdrew")]
     tasks = (folder / "tasks.log").read_text().splitlines()
-    assert (aborted, withdrew) == ([("sealed", "operator"), ("open", "operator")], [])
+    if stored.audit("upgraded"):
+        assert (aborted, withdrew) == ([("sealed", "operator"), ("open", "operator")], [])
+    else:
+        # Site c had not masked its update. It masks nothing with secrets from its disk, so it withdraws.
+        assert (aborted, withdrew) == ([("open", "too_few_uploads")], [("open", "c")])
     repeated = sorted(f"{study}-{site}-2" for study, _ in aborted for site in SITES)
     assert sorted(task.split()[0] for task in tasks if "-2" in task) == repeated
     assert f"open-a-3 {3 * plain_trainer.LOCAL_STEP}" in tasks, "the site's local tensor was lost"

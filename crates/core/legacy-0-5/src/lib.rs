@@ -2,7 +2,8 @@
 //!
 //! It decodes their snapshots, backups, log entries and audit lines, replays a log to the very bytes that the old nodes
 //! wrote, and judges those lines by the old rules. It also takes over from release 0.3.0, as 0.5.0 did, so the running
-//! code has only this one predecessor. Each module is what remains of the crate of that name.
+//! code has only this one predecessor. Each module is what remains of the crate of that name. A file that
+//! had not changed since 0.3.0 is taken from that release's frozen crate.
 //!
 //! **This code is frozen.** Sites hold receipts for those bytes, so even a flaw in it must stay. It shares no type with the
 //! running code but those of keys and hashes, so that code is free to change. Only code that reads old data may use it.

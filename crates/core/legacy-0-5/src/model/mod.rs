@@ -9,10 +9,12 @@ mod metrics;
 mod optimizer;
 mod schedule;
 mod sums;
-mod tensor_terms;
+
+pub use wardround_legacy::model::tensor_terms;
 
 pub use dtype::DType;
 
+pub use self::tensor_terms::TensorTerms;
 pub use limits::UpdateLimits;
 pub use metrics::{
     BadMetric, Disclosure, MetricKind, MetricTerms, Metrics, SiteMetrics, short as short_figure,
@@ -20,4 +22,3 @@ pub use metrics::{
 pub use optimizer::{Optimizer, Real};
 pub use schedule::{BadSchedule, Schedule};
 pub use sums::{BadSums, SumTerms};
-pub use tensor_terms::TensorTerms;

@@ -11,7 +11,6 @@
 mod committee;
 mod encrypted_shares;
 mod hidden_side;
-mod index;
 mod kdf;
 mod keys;
 mod masks;
@@ -20,16 +19,17 @@ mod proof;
 pub mod retry;
 mod ring;
 mod shamir;
-mod sizing;
 mod terms;
 mod unmask;
+
+pub use wardround_legacy::secagg::{index, sizing};
 
 pub use crate::proofs::Side;
 pub use committee::{LEAST_HOLDERS, committee_size, threshold};
 
+pub use self::index::{ByHolderIndex, ByRingIndex, HolderIndex, ListIndex, RingIndex};
 pub use encrypted_shares::EncryptedShares;
 pub use hidden_side::{HiddenSide, SideKey};
-pub use index::{ByHolderIndex, ByRingIndex, HolderIndex, ListIndex, RingIndex};
 pub use keys::{MaskKey, ShareKey};
 pub use masks::{End, InvalidMaskKey, mask_words};
 pub use passes::{Pass, Secret};

@@ -3,7 +3,7 @@
 mod limits;
 mod metrics;
 mod optimizer;
-mod tensor_terms;
+pub mod tensor_terms;
 
 pub use limits::UpdateLimits;
 pub use metrics::{BadMetric, MetricTerms, Metrics, stored as stored_metrics};

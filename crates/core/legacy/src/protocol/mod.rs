@@ -1,16 +1,16 @@
 //! The signed statements, the messages in the log, and the audit lines.
 
-mod bounded;
+pub mod bounded;
 mod charter_risks;
-mod checkpoint;
-mod cluster_config;
+pub mod checkpoint;
+pub mod cluster_config;
 mod cohort;
 mod encoding_status;
 mod event;
 pub mod format;
 mod hyperparameters;
 mod inquest;
-mod members;
+pub mod members;
 pub mod numbering;
 mod offence;
 mod operation;
@@ -18,14 +18,14 @@ mod order;
 mod receipt;
 mod refusal;
 pub mod release;
-mod retry;
+pub mod retry;
 mod risks;
 mod round;
-mod series;
+pub mod series;
 mod shares;
 mod site_events;
 mod site_message;
-mod spelling;
+pub mod spelling;
 mod standing;
 mod status;
 mod study;

@@ -12,16 +12,13 @@ use serde::{Deserializer, Serialize, Serializer};
 use serde_json::value::RawValue;
 
 /// Writes `value` without its `null` keys, so that a setting that is not used does not change the line.
-pub(crate) fn without_absent_keys<S: Serializer>(
-    value: &impl Serialize,
-    serializer: S,
-) -> Result<S::Ok, S::Error> {
+pub fn without_absent_keys<S: Serializer>(value: &impl Serialize, serializer: S) -> Result<S::Ok, S::Error> {
     let json = serde_json::to_string(value).map_err(S::Error::custom)?;
     RawValue::from_string(without_nulls(&json)).map_err(S::Error::custom)?.serialize(serializer)
 }
 
 /// The text of `json` with only those keys that `model` has in the same place.
-pub(crate) fn with_keys_of(json: &str, model: &str) -> String {
+pub fn with_keys_of(json: &str, model: &str) -> String {
     let (Some(members), Some(model)) = (members_of(json), members_of(model)) else { return json.to_owned() };
     let model: BTreeMap<_, _> = model.into_iter().collect();
     let kept = |(key, value)| Some((key, with_keys_of(value, model.get(key)?)));

@@ -53,7 +53,7 @@ macro_rules! list_index {
 
         impl $index {
             /// The bytes that stand for this index when a key or a commitment is derived.
-            pub(crate) fn to_le_bytes(self) -> [u8; 4] {
+            pub fn to_le_bytes(self) -> [u8; 4] {
                 self.0.to_le_bytes()
             }
         }

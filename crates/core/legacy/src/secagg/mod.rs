@@ -6,7 +6,7 @@ pub mod encoding;
 mod encrypted_shares;
 mod expand;
 mod histogram_rows;
-mod index;
+pub mod index;
 pub mod inquest;
 mod kdf;
 mod keys;
@@ -17,7 +17,7 @@ pub mod retry;
 mod ring;
 mod secrets;
 mod shamir;
-mod sizing;
+pub mod sizing;
 mod terms;
 mod unmask;
 

@@ -14,7 +14,7 @@ const PAIRS_PER_FAILURE: u32 = 4;
 const MAX_REACH: u32 = 512;
 
 /// The least reach that is enough, if there is one short of the complete graph.
-pub(crate) fn least_reach(size: u32, quorum: u32, colluders: u32) -> Option<u32> {
+pub fn least_reach(size: u32, quorum: u32, colluders: u32) -> Option<u32> {
     let reaches: Vec<_> = (1..(size / 2).min(MAX_REACH + 1)).collect();
     let too_short = reaches.partition_point(|&reach| !is_enough(size, quorum.min(size), colluders, reach));
     reaches.get(too_short).copied()

@@ -15,9 +15,10 @@
 mod combinations;
 mod format_8;
 mod site_set;
-mod span;
 mod updates;
 mod weight_history;
+
+pub use wardround_legacy::secagg::retry::span;
 
 use std::collections::{BTreeMap, BTreeSet};
 

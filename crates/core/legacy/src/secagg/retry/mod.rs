@@ -8,7 +8,7 @@
 //! step was saved may not be opened again.
 
 mod site_set;
-mod span;
+pub mod span;
 
 use std::collections::BTreeSet;
 

@@ -15,7 +15,7 @@ pub fn is_safe<T: Ord>(opened: &[BTreeSet<T>], candidate: &BTreeSet<T>) -> bool 
 }
 
 /// The same as [`is_safe`], but a combination does no harm unless it holds a protected site.
-pub(super) fn is_safe_for<T: Ord>(
+pub fn is_safe_for<T: Ord>(
     opened: &[BTreeSet<T>],
     candidate: &BTreeSet<T>,
     is_protected: impl Fn(&T) -> bool,
@@ -30,7 +30,7 @@ pub(super) fn is_safe_for<T: Ord>(
 }
 
 /// Whether `candidate` is a rational combination of the `opened` sets.
-pub(super) fn is_spanned<T: Ord>(opened: &[BTreeSet<T>], candidate: &BTreeSet<T>) -> bool {
+pub fn is_spanned<T: Ord>(opened: &[BTreeSet<T>], candidate: &BTreeSet<T>) -> bool {
     let sites: BTreeSet<_> = opened.iter().chain([candidate]).flatten().collect();
     Basis::of(opened, &sites).reduce(&Combination::of(candidate, &sites, 1)).support().next().is_none()
 }
