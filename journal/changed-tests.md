@@ -1853,4 +1853,6 @@ The attack in `test_subtracted_figures.py` now weighs the losses as the study do
 | The verifier's other `migrated` tests | The study gets a team, and the story two `upgraded` lines | They expect the same flaws. |
 | In `test_upgrade.py`, the study that dropped three sites. In `test_stored_alliances.py`, `open` in format 6 | They must wait, and are then revised | The first now demands all six sites in each later sum. |
 | In `test_upgrade.py`, the rule that keeps a target's version, and the later study | The rule is given again, and the teams are ordered | Their checks are unchanged. |
+| The migration's three tests of spoiled versions | Their study is given its weights, so that it needs no revision | Their checks are unchanged. |
+| The samples of the trainer's messages | **The old key `is_from_training` may be passed over** | Nothing reads that mark any more. |
 | Three tests of keys and commands that did nothing | Deleted with those | Nothing needs them. |

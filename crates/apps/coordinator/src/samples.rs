@@ -39,12 +39,12 @@ const WITHOUT_SAMPLES: &[&str] = &[
     "privacy::terms::Request",
     "protocol::study_file::",
     // The charters that release 0.3.0 signed for the test `old_charters` have this.
-    "protocol::charter::old::OldRisk",
+    "protocol::charter::old::v1::OldRisk",
     // This is the encoding of a charter, which has samples.
     "protocol::charter::encoding::FromBinary",
     "protocol::charter::encoding::FromText",
     // This is a milestone, which has samples, with its checksum. The stored alliance has it in its nodes' kits.
-    "coordinator::milestone::store::Checked",
+    "coordinator::startup::milestone::store::Checked",
     // This is a ledger's first field, so the ledger's samples have it.
     "protocol::release::Format",
     // These never leave the process.
@@ -91,6 +91,7 @@ fn client_json() -> Samples {
     let waits = variants!(RetryWait: FixedBound { sites }, WaiverAfterBackup { restored_at }, SameModel { study }, RevisionAfterUpgrade {});
     samples
         .json_from("RetryWait", waits)
+        .json::<Charters>("Charters")
         .leave_out::<RetryWait>()
         .json::<Problem>("Problem")
         .json::<AbortReason>("AbortReason")

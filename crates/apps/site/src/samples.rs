@@ -50,6 +50,13 @@ fn samples() {
     assert_every_type_is_sampled(
         &[samples, in_the_kit],
         &["apps/site", "core/site-machine"],
-        &["site::policy::", "site::agent::training::line_index::Keyed"],
+        &[
+            "site::policy::",
+            "site::agent::training::line_index::Keyed",
+            // The kits of the stored alliances have these.
+            "site::studies::listed_folders::StateFolder",
+            // Losing its file costs only time.
+            "site::studies::ended_runs::End",
+        ],
     );
 }

@@ -100,7 +100,12 @@ impl Migrated {
         (edited.pause_at_version, edited.settings.rounds) = (None, 100);
         edit(edited);
         let authority = wardround_coordinator::seed::authority(&stored.kit(1), old.rotation()).unwrap();
-        let alliance = convert::alliance(old).unwrap();
+        let mut alliance = convert::alliance(old).unwrap();
+        // A study whose weights are on record goes on as one team. Otherwise it would wait for a revision.
+        alliance
+            .studies
+            .iter_mut()
+            .for_each(|it| it.opened_sums.eras[0].weights = [(0, 10), (1, 20), (2, 30)].into());
         let at = alliance.last_line_at;
         let (old, _) = wardround_legacy_0_5::ledger::Ledger::import(
             alliance,
