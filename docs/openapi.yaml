@@ -277,7 +277,7 @@ paths:
       requestBody: {description: "Its words and then its trailer, from `offset` on. The body may end early only at the end of the words.", content: {application/octet-stream: {}}}
       responses:
         "200":
-          description: An `Offer`. It has the receipt once the log has accepted the upload, or the offset of the trailer if the body ended with the words.
+          description: An `Offer`. It has the receipt once the log has accepted the upload, or the offset of the trailer if the body ended with the words, or `Parked` if the upload waits for those of its team.
           content: {application/octet-stream: {}}
         "403": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Unavailable"}

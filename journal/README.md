@@ -34,6 +34,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Limits on one site's update](limits.md)
 - [Versions that one site holds back](held-back.md)
 - [Sites are counted in fixed teams](teams.md)
+- [A team's uploads wait for each other at the nodes](parking.md)
 - [Deciding the retry rule](retry-rule.md)
 - [Opening the size histograms before the updates](votes-first.md)
 - [The inquest](inquest.md)

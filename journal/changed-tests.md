@@ -1856,3 +1856,9 @@ The attack in `test_subtracted_figures.py` now weighs the losses as the study do
 | The migration's three tests of spoiled versions | Their study is given its weights, so that it needs no revision | Their checks are unchanged. |
 | The samples of the trainer's messages | **The old key `is_from_training` may be passed over** | Nothing reads that mark any more. |
 | Three tests of keys and commands that did nothing | Deleted with those | Nothing needs them. |
+
+## Uploads are parked
+
+| Tests | Change | What replaces them |
+|---|---|---|
+| The checker's `kept.outlasts_minority`, and `without_a_failure_a_batch_may_be_voided_only_to_leave_one_of_its_sites_out_of_a_retry` | The excuse for the retry rule, which is gone, became one for [broken teams](parking.md) | Without a node's failure, a batch may be voided only if all its sites are left out with a site that has not delivered. **After one node's failure, one such site is enough.** |

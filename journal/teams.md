@@ -38,7 +38,7 @@ Once sites are told to withdraw, the nodes no longer demand that none is idle. A
 **A site that left a team that went on forms no new one by itself.** Its update may be known, so its two new mates would be a pair.
 
 **A seal is kept whole by voiding batches.** The leader leaves out all broken teams in one decision, with their sites that have not yet uploaded. Otherwise these would break the new batches while the others send their uploads again.
-In a large round nearly every batch holds such a site, so nearly every upload is sent twice. Parking uploads at the nodes until their teams are whole would avoid that, and is not built.
+In a large round nearly every batch holds such a site, so nearly every upload is sent twice. Parking uploads at the nodes until their teams are whole avoids that, and [was built next](parking.md).
 
 **The margin of spare sites is rounded down to whole teams.** Six sites with a quorum of three have a margin of one, so no team could otherwise be benched.
 

@@ -124,6 +124,8 @@ pub enum Point {
     MidUpload,
     /// All but the end of the upload is out, which is the end of its proof.
     BeforeLastByte,
+    /// The site has heard that its upload waits at a node for those of its mates.
+    Parked,
     /// The site has its receipt.
     Accepted,
     /// The site has heard that the set is sealed.

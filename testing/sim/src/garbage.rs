@@ -94,26 +94,32 @@ impl Sender {
 
     /// Offers an upload to the turn's node and sends its body, wanted or not. Says whether it was accepted.
     pub async fn deliver(&self, turn: usize, signing: &Signing, body: Body) -> bool {
+        loop {
+            match self.deliver_once(turn, signing, body).await {
+                Some(Offer::Parked) => {}
+                answer => return matches!(answer, Some(Offer::Accepted(_))),
+            }
+        }
+    }
+
+    async fn deliver_once(&self, turn: usize, signing: &Signing, body: Body) -> Option<Offer> {
         let (node, upload) = (self.node(turn), &signing.upload);
         let offset = loop {
             let exchange = self.recorder.begin(&self.party, node.id(), Request::Offer(upload.body.clone()));
             match exchange.end_with(node.offer(upload).await, Reply::of_offer) {
-                Ok(Offer::Accepted(_)) => return true,
+                Ok(accepted @ Offer::Accepted(_)) => return Some(accepted),
                 Ok(Offer::SendFrom(offset)) => break offset,
-                Ok(Offer::Wait) => {}
+                Ok(Offer::Wait | Offer::Parked) => {}
                 // Bytes name no site, so a node would take them for those of the sender's own upload.
                 Err(Error::Refused { .. }) if upload.body.site == self.party => break 0,
-                Err(_) => return false,
+                Err(_) => return None,
             }
         };
         let request = Request::Upload { upload: upload.body.clone(), offset };
         let exchange = self.recorder.begin(&self.party, node.id(), request);
         let query = UploadQuery::new(upload.body.study, upload.body.round, offset);
         let pieces = body.of(&signing.pieces, offset as usize);
-        matches!(
-            exchange.end_with(Link::upload(node, query, pieces).await, Reply::of_offer),
-            Ok(Offer::Accepted(_))
-        )
+        exchange.end_with(Link::upload(node, query, pieces).await, Reply::of_offer).ok()
     }
 
     /// Says whether it got a verdict.

@@ -26,6 +26,19 @@ fn so_does_a_study_of_teams_and_every_sum_is_over_whole_ones() {
 }
 
 #[test]
+fn a_team_that_breaks_makes_no_other_site_send_again_even_if_a_node_dies_with_parked_uploads() {
+    let (_, audit) = pass_with_audit("parked_uploads.toml");
+    let of_kind = |kind: &'static str| audit.iter().filter(move |line| line["kind"] == kind);
+    assert_eq!(of_kind("voided").count(), 0);
+    assert!(of_kind("left_out").count() > 0, "no upload was parked at a seal");
+    assert!(of_kind("refused").any(|line| line["reason"] == "left_out"));
+    for sealed in of_kind("sealed") {
+        let accepted = of_kind("accepted").filter(|line| line["round"] == sealed["round"]);
+        assert_eq!(accepted.count(), sealed["sites"].as_array().unwrap().len());
+    }
+}
+
+#[test]
 fn a_slow_upload_whose_node_dies_goes_on_at_another_from_where_it_was() {
     let (_, record) = pass_and_read("standby_copies.toml", "record.jsonl");
     let fault = record.iter().position(|entry| entry["fact"] == "fault").unwrap();

@@ -74,6 +74,9 @@ pub enum Offer {
     /// The node has no room yet, and has held the request for up to [`OFFER_HOLD`]. Or it knows that a
     /// peer has a part of these bytes. Offer again at once, at the next node.
     Wait,
+    /// A node has all the bytes and has verified them, and keeps them until the site's mates have delivered too. That is no
+    /// receipt. Offer again at once, at this node, which holds each offer for up to [`OFFER_HOLD`].
+    Parked,
 }
 
 pub const OFFER_HOLD: Duration = Duration::from_secs(2);

@@ -18,33 +18,37 @@ pub fn check(run: &Run, found: &mut Findings) {
 }
 
 /// Nodes that fail one after another add up, since one that comes back has lost what it held in memory.
+///
+/// A batch is also voided to leave a site out. If that is for its team's sake, the batch must hold no site of a whole team,
+/// unless a node has failed, which may have lost a parked upload.
 fn outlasts_a_minority(run: &Run, rounds: &Rounds, found: &mut Findings) {
-    let mut left_out = BTreeSet::new();
+    let (mut shut_out, mut of_broken_teams) = (BTreeSet::new(), BTreeSet::new());
     for line in &run.log.lines {
-        let round = match &line.event {
+        let (round, sites) = match &line.event {
             Event::LeftOut { round, sites } => {
-                // Only a retry may leave out sites in good standing, and only the batches that hold them may be voided for it.
-                let base = rounds.get(round).map(|round| round.base_version);
-                let mut earlier = rounds.range(..round).map(|(_, earlier)| earlier);
-                if earlier.any(|earlier| earlier.opened.is_some() && Some(earlier.base_version) == base) {
-                    left_out.extend(sites.iter().map(|site| (round, site)));
+                let Some(its_round) = rounds.get(round) else { continue };
+                let all_shut_out = its_round.shut_out(&run.log, line.seq);
+                let named = sites.iter().map(|site| (round, site));
+                shut_out.extend(named.clone().filter(|(_, site)| all_shut_out.contains(site.as_str())));
+                let standing = BTreeSet::from_iter(its_round.standing(line.seq).map(|upload| &upload.site));
+                if sites.iter().any(|site| !standing.contains(site) || all_shut_out.contains(site.as_str())) {
+                    of_broken_teams.extend(named);
                 }
-                let shut_out =
-                    rounds.get(round).map(|it| it.shut_out(&run.log, line.seq)).unwrap_or_default();
-                left_out.extend(
-                    sites.iter().filter(|site| shut_out.contains(site.as_str())).map(|site| (round, site)),
-                );
                 continue;
             }
-            Event::Voided { round, sites } if sites.iter().any(|site| left_out.contains(&(round, site))) => {
+            Event::Voided { round, sites } if sites.iter().any(|site| shut_out.contains(&(round, site))) => {
                 continue;
             }
-            Event::Voided { round, .. } => round,
-            Event::Aborted { round, reason } if reason == "batch_lost" => round,
+            Event::Voided { round, sites } => (round, sites.as_slice()),
+            Event::Aborted { round, reason } if reason == "batch_lost" => (round, [].as_slice()),
             _ => continue,
         };
         let formed = rounds[round].cohort.and_then(|(seq, _)| run.log.lines.get(seq)).unwrap_or(line);
         let failed = run.faults.nodes_hit(formed.proposed_us()..line.proposed_us().saturating_add(1000));
+        let broken = sites.iter().filter(|site| of_broken_teams.contains(&(round, *site))).count();
+        if broken > 0 && (broken == sites.len() || !failed.is_empty()) {
+            continue;
+        }
         require!(
             found,
             "kept.outlasts_minority",

@@ -95,17 +95,19 @@ fn acceptances_may_be_lost_only_with_more_than_a_minority() {
 }
 
 #[test]
-fn without_a_failure_a_batch_may_be_voided_only_to_leave_one_of_its_sites_out_of_a_retry() {
-    let is_caught = |round: u64, left_out: &str| {
+fn without_a_failure_a_batch_may_be_voided_only_if_all_its_sites_have_lost_a_mate() {
+    let is_caught = |left_out: &[&str]| {
         let broken = broken_by(|story| {
-            let seal = json!({"kind": "sealed", "round": round});
-            story
-                .insert_above(seal.clone(), json!({"kind": "left_out", "round": round, "sites": [left_out]}));
-            story.insert_above(seal, json!({"kind": "voided", "round": round, "sites": ["a", "b"]}));
+            let seal = json!({"kind": "sealed", "round": 3});
+            story.insert_above(seal.clone(), json!({"kind": "left_out", "round": 3, "sites": left_out}));
+            story.insert_above(seal, json!({"kind": "voided", "round": 3, "sites": ["a", "b"]}));
         });
         broken.contains(&"kept.outlasts_minority")
     };
-    assert_eq!([is_caught(3, "a"), is_caught(3, "c"), is_caught(1, "a")], [false, true, true]);
+    // Site z has not uploaded.
+    assert!(!is_caught(&["a", "b", "z"]));
+    assert!(is_caught(&["a", "c", "z"]));
+    assert!(is_caught(&["a", "b", "c"]));
 }
 
 #[test]

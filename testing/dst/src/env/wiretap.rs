@@ -44,7 +44,7 @@ pub async fn serve(mut router: Router, request: Request<Body>) -> Response<Body>
         (_, Ok(Problem { reason: Some(reason), seq, .. })) => Answer::Refused(reason, seq),
         (StatusCode::OK, _) => match codec::decode(&reply) {
             Ok(Offer::Accepted(_)) => Answer::Receipt,
-            Ok(Offer::SendFrom(_)) => Answer::Welcome,
+            Ok(Offer::SendFrom(_) | Offer::Parked) => Answer::Welcome,
             _ => Answer::NoVerdict(StatusCode::OK),
         },
         (status, _) => Answer::NoVerdict(status),

@@ -212,6 +212,9 @@ impl Tap {
         if let Ok(Offer::Accepted(receipt)) = &answer {
             self.note_receipt(round, receipt);
         }
+        if let Ok(Offer::Parked) = answer {
+            env::with(|env| env.coverage.reach("upload: parked"));
+        }
         if let Err(Error::Refused { reason: Refusal::MembershipEnded, .. }) = answer {
             about(self.study, |env| {
                 let is_member = env.is_in_good_standing(&self.name(env));

@@ -62,7 +62,7 @@ fn no_changed_receipt_verifies() {
     let checkpoint = STORY.authority.cluster_key.sign(Checkpoint { size: 1, root });
     let genuine =
         Receipt { line, path: Vec::new(), checkpoint, signer: STORY.authority.cluster_membership.clone() };
-    let offers = [Offer::Accepted(genuine.clone().into()), Offer::SendFrom(4096), Offer::Wait];
+    let offers = [Offer::Accepted(genuine.clone().into()), Offer::SendFrom(4096), Offer::Wait, Offer::Parked];
     fuzz_value("answer to an offer", &offers, |offer| {
         if let Offer::Accepted(receipt) = offer {
             assert_eq!(receipt.verify(upload, &STORY.authority.root).is_ok(), *receipt == genuine);

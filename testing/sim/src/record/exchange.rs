@@ -116,6 +116,7 @@ pub enum Reply {
         offset: u64,
     },
     Wait,
+    Parked,
     Accepted {
         receipt: Box<Receipt>,
     },
@@ -278,6 +279,7 @@ impl Reply {
             Offer::Accepted(receipt) => Self::Accepted { receipt: Box::new(Receipt::clone(receipt)) },
             Offer::SendFrom(offset) => Self::SendFrom { offset: *offset },
             Offer::Wait => Self::Wait,
+            Offer::Parked => Self::Parked,
         }
     }
 }

@@ -11,6 +11,7 @@ use wardround_client::Error;
 use wardround_identity::{Certificate, Digest, Kit, Name, Signed, Time};
 use wardround_model::Update;
 use wardround_proofs::Seeds;
+use wardround_protocol::Offer;
 use wardround_protocol::{Charter, Committee, Context, Keys, Placement, Refusal, Upload, UploadFormat};
 
 use super::Host;
@@ -171,6 +172,15 @@ impl Actor {
 
     pub async fn reach(&self, round: u64, point: Point) {
         self.host.ask(self.site, round, point).await;
+    }
+
+    /// Reaches the point that this answer to an offer or an upload stands for, if any.
+    pub async fn note_answer(&self, round: u64, answer: &Offer) {
+        match answer {
+            Offer::Accepted(_) => self.reach(round, Point::Accepted).await,
+            Offer::Parked => self.reach(round, Point::Parked).await,
+            Offer::SendFrom(_) | Offer::Wait => {}
+        }
     }
 
     pub fn begin(&self, node: u64, request: Request) -> Pending {

@@ -9,14 +9,15 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::State;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use wardround_identity::{Signed, codec};
 use wardround_ledger::{Admission, Verdict};
 use wardround_planted::{Bug, is_planted};
-use wardround_protocol::{Checkpoint, Offer, Receipt, Refusal, Upload, UploadQuery, Work};
+use wardround_protocol::{Checkpoint, OFFER_HOLD, Offer, Receipt, Refusal, Upload, UploadQuery, Work};
 
 use super::call::Call;
 use super::failure::{Failure, Reply};
+use crate::intake::parking::Parking;
 use crate::intake::slot::{Ending, Interrupted, Size, Slot};
 use crate::intake::staging::Staging;
 use crate::intake::store::key_of;
@@ -43,7 +44,17 @@ pub async fn offer(
         call.site_saying(body, MAX_OFFER_BYTES, |upload: &Signed<Upload>| upload.body.round_id()).await?;
     call.insist_on(upload.body.site == site, Refusal::WrongSender).await?;
     note_uploading(&call, &presence, &upload.body);
-    let offer = match admit(&call, &upload).await? {
+    let parking = Parking { log: &call.log, gossip: &gossip, intake: &intake };
+    let mut admission = admit(&call, &upload).await?;
+    if parking.holds(&upload.body) && !call.is_at_an_aggregator() {
+        let held =
+            unless_cut_off(&call.log, timeout(OFFER_HOLD, parking.until_unparked(&upload.body))).await?;
+        admission = admit(&call, &upload).await?;
+        if held.is_err() && admission == Admission::Welcome {
+            return Ok(codec::encode(&Offer::Parked));
+        }
+    }
+    let offer = match admission {
         Admission::Accepted { seq } => Offer::Accepted(receipt(&machine, seq).await?.into()),
         Admission::Welcome if is_planted(Bug::EarlyReceipt) => {
             let last_line = call.log.ledger().audit_frontier().size() - 1;
@@ -51,7 +62,7 @@ pub async fn offer(
         }
         Admission::Welcome => {
             let offer = make_room(&call, &machine, &intake, &space, &gossip, &upload).await;
-            if matches!(offer, Ok(Offer::Wait) | Err(Failure::Unavailable(_))) {
+            if matches!(offer, Ok(Offer::Wait | Offer::Parked) | Err(Failure::Unavailable(_))) {
                 // The round may have closed while the offer was held, and the site is then owed a refusal.
                 admit(&call, &upload).await?;
             }
@@ -86,9 +97,14 @@ pub async fn receive(
     };
     // An upload that has arrived in full is owed a verdict. One that breaks off ends the request.
     let _judging = call.outlive_hang_up();
+    let mut is_parked = false;
     let ending = tokio::select! {
         biased;
         ending = slot.ending() => ending,
+        () = slot.until_parked() => {
+            is_parked = true;
+            Verdict::Again.into()
+        }
         filled @ (Ok(Filled::Overtaken | Filled::Words) | Err(_)) = fill(&call, &intake.staging, &slot, offset, body) => {
             if let Filled::Words = filled? {
                 return Ok(codec::encode(&Offer::SendFrom(slot.size.words as u64)));
@@ -127,6 +143,7 @@ pub async fn receive(
         Admission::Accepted { seq } => {
             Ok(codec::encode(&Offer::Accepted(receipt(&machine, seq).await?.into())))
         }
+        Admission::Welcome if is_parked => Ok(codec::encode(&Offer::Parked)),
         Admission::Welcome => Err(offer_again()),
     }
 }
@@ -199,7 +216,12 @@ async fn make_room(
         sleep(call.log.timing.retry_pause()).await;
         return Ok(Offer::Wait);
     }
-    match admit_once_settled(call, gossip, upload).await? {
+    let parking = Parking { log: &call.log, gossip, intake };
+    match admit_once_settled(call, &parking, upload).await? {
+        Admission::Welcome if !slot.is_whole() && parking.is_parked_at_a_peer(&upload.body) => {
+            staging.close(&slot, Verdict::Again);
+            Ok(Offer::Parked)
+        }
         Admission::Welcome if copier::catch_up(intake, gossip, &slot).await => {
             Ok(Offer::SendFrom(slot.resume().1 as u64))
         }
@@ -248,9 +270,11 @@ async fn terms_of(call: &Call, intake: &Intake, space: &Gauge, upload: &Upload) 
 
 /// Judges an offer once no other node is about to have the same upload accepted. Another node may have had it accepted,
 /// and died before telling the site or this node. Or that node is alive and about to do so, and the site left it during
-/// an election.
-async fn admit_once_settled(call: &Call, gossip: &Gossip, upload: &Signed<Upload>) -> Reply<Admission> {
-    let is_elsewhere = || gossip.is_about_to_be_judged(&upload.body.hash);
+/// an election. A parked upload is not about to be accepted.
+async fn admit_once_settled(call: &Call, parking: &Parking<'_>, upload: &Signed<Upload>) -> Reply<Admission> {
+    let gossip = parking.gossip;
+    let is_elsewhere =
+        || gossip.is_about_to_be_judged(&upload.body.hash) && !parking.is_parked_at_a_peer(&upload.body);
     // The wait ends when the other node falls silent or steps aside, and at the latest well before the site would give
     // this request up.
     let mut began = None;

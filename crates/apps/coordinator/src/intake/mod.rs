@@ -7,6 +7,7 @@ pub mod copier;
 pub mod formats;
 pub(crate) mod gatherer;
 mod logged;
+pub mod parking;
 pub mod relay;
 pub mod replication;
 pub mod slot;

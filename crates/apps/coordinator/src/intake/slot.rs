@@ -37,6 +37,7 @@ pub struct Slot {
     memory: Mutex<Option<Claim>>,
     ending: watch::Sender<Option<Ending>>,
     is_line_taken: AtomicBool,
+    is_parked: watch::Sender<bool>,
 }
 
 /// The lengths of an upload, in bytes.
@@ -81,7 +82,7 @@ enum State {
     Filling(Filling),
     /// The upload has arrived in full.
     Unverified,
-    /// The [verifier](super::verifier) has taken it.
+    /// The [verifier](super::verifier) has taken it. It stays so while the upload is [parked](super::parking).
     Verifying,
     Proven(Arc<ProvenUpload>),
     Closed,
@@ -100,7 +101,7 @@ impl Slot {
         let began = Instant::now();
         let state =
             State::Filling(Filling { tail: BytesMut::new(), turn: Turn(0), last_stride: began }).into();
-        let (copied, fetching, received, ending, is_line_taken) = Default::default();
+        let (copied, fetching, received, ending, is_line_taken, is_parked) = Default::default();
         Self {
             upload,
             size,
@@ -113,6 +114,7 @@ impl Slot {
             memory: Some(memory).into(),
             ending,
             is_line_taken,
+            is_parked,
         }
     }
 
@@ -191,6 +193,26 @@ impl Slot {
         Some(Proven { slot: self.clone(), upload: upload.clone() })
     }
 
+    /// Frees the memory of a whole upload that must wait for its mates. It blocks.
+    pub fn park(&self) -> Result<(), Error> {
+        self.blob.spool.move_to_disk()?;
+        *self.memory.lock() = None;
+        self.is_parked.send_replace(true);
+        Ok(())
+    }
+
+    pub fn unpark(&self) {
+        self.is_parked.send_replace(false);
+    }
+
+    pub fn is_parked(&self) -> bool {
+        *self.is_parked.borrow()
+    }
+
+    pub async fn until_parked(&self) {
+        _ = self.is_parked.subscribe().wait_for(|is_parked| *is_parked).await;
+    }
+
     pub fn is_closed(&self) -> bool {
         matches!(*self.state.lock(), State::Closed)
     }
@@ -207,6 +229,11 @@ impl Slot {
 
     pub fn has_lagging_copies(&self) -> bool {
         self.uncopied() > Some(self.size.body / LEN_PER_UNCOPIED_BYTE)
+    }
+
+    /// Whether it is stored as it is, and its copies keep up, so that it shares a sum with no other upload.
+    pub fn will_be_a_batch_by_itself(&self) -> bool {
+        self.uncopied().is_some() && !self.has_lagging_copies()
     }
 
     /// Whether all its words have arrived. Its site may still be proving.

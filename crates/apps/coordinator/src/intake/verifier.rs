@@ -1,7 +1,7 @@
 //! Checks the hash and the proof of each upload that has arrived in full. Only then can it join a batch.
 //!
 //! No request does this itself, so hanging up or asking again repeats no work: a site has one slot in a round, and a slot
-//! is verified once. An upload that holds is then accepted, and one that does not has its site convicted.
+//! is verified once. An upload that holds is then [parked](super::parking) or accepted, and one that does not has its site convicted.
 
 use std::sync::Arc;
 
@@ -18,8 +18,10 @@ use wardround_planted::{Bug, is_planted};
 use wardround_protocol::Refusal;
 
 use super::Intake;
+use super::parking::Parking;
 use super::slot::{Ending, Slot};
 use crate::log::Log;
+use crate::peers::gossip::Gossip;
 use crate::resources::signals::StudySignals;
 use crate::resources::study_queues::StudyQueues;
 
@@ -31,13 +33,14 @@ pub const MOST_TOGETHER: usize = 8;
 #[derive(Clone)]
 pub struct Verifier {
     log: Arc<Log>,
+    gossip: Arc<Gossip>,
     intake: Arc<Intake>,
     queues: StudyQueues,
 }
 
 impl Verifier {
-    pub fn new(log: Arc<Log>, intake: Arc<Intake>) -> Self {
-        Self { log, intake, queues: StudyQueues::default() }
+    pub fn new(log: Arc<Log>, gossip: Arc<Gossip>, intake: Arc<Intake>) -> Self {
+        Self { log, gossip, intake, queues: StudyQueues::default() }
     }
 
     pub async fn run(self) {
@@ -101,7 +104,12 @@ impl Verifier {
 
     async fn settle(&self, slot: &Arc<Slot>, result: Result<ProvenUpload, BadTrailer>) {
         let ending = match result {
-            Ok(proven) => return self.intake.staging.note_proven(slot, proven),
+            Ok(proven) => {
+                Parking { log: &self.log, gossip: &self.gossip, intake: &self.intake }
+                    .wait_for_mates(slot)
+                    .await;
+                return self.intake.staging.note_proven(slot, proven);
+            }
             // The signature covers the trailer's hashes, so this is what a trailer that changed on its way looks like.
             Err(BadTrailer::Refused(Refusal::BadSignature)) => Verdict::Refused(Refusal::HashMismatch).into(),
             // Its evidence is too long for the log, so nobody is convicted.

@@ -305,7 +305,7 @@ impl Node {
         tasks.spawn(archive::scrub::run(self.view.clone(), self.archive.clone()));
         tasks.spawn(kit_revocations::run(log.clone(), gossip.peers.clone(), lifecycle.clone()));
         tasks.spawn(silent_backups::run(log.clone()));
-        tasks.spawn(Verifier::new(log.clone(), intake.clone()).run());
+        tasks.spawn(Verifier::new(log.clone(), gossip.clone(), intake.clone()).run());
         let presence = self.presence.clone();
         tasks.spawn(
             Batcher {

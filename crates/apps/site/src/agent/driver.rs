@@ -469,7 +469,8 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         let invitation = job.invitation();
         self.terms_log.note(invitation);
         let last_accepted = self.receipts.last_round();
-        self.left_out.note_invitation(invitation, self.nodes.work(), last_accepted);
+        let last_delivered = last_accepted.max(self.nodes.last_delivery());
+        self.left_out.note_invitation(invitation, self.nodes.work(), last_delivered);
         info!(round = invitation.round, version = invitation.base.number, "invited; training");
         self.nodes.note_work(invitation.round, Work::Fetching);
         self.hold =

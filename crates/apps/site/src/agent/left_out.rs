@@ -13,9 +13,9 @@ pub(super) struct LeftOut {
 
 impl LeftOut {
     /// Call it at each invitation. `reached` is how far the site got in the round before, or `Idle` if it withdrew, and
-    /// `last_accepted` is the round of its newest receipt.
-    pub fn note_invitation(&mut self, invitation: &Invitation, reached: Work, last_accepted: u64) {
-        let missed = self.count(invitation.round, invitation.base.step(), reached, last_accepted);
+    /// `last_delivered` is the last round in which its upload was accepted or parked.
+    pub fn note_invitation(&mut self, invitation: &Invitation, reached: Work, last_delivered: u64) {
+        let missed = self.count(invitation.round, invitation.base.step(), reached, last_delivered);
         // Each warning comes twice as late as the one before, so that short rounds do not fill the log.
         if missed.is_multiple_of(LEFT_OUT_IN_A_ROW) && (missed / LEFT_OUT_IN_A_ROW).is_power_of_two() {
             warn!("this site was too late for its last {missed} versions. {}", advice(reached));
@@ -23,11 +23,11 @@ impl LeftOut {
     }
 
     /// The length of the row if the round before has added to it, and otherwise 0.
-    fn count(&mut self, round: u64, version: u64, reached: Work, last_accepted: u64) -> u32 {
-        self.missed.take_if(|(first, _)| *first <= last_accepted);
+    fn count(&mut self, round: u64, version: u64, reached: Work, last_delivered: u64) -> u32 {
+        self.missed.take_if(|(first, _)| *first <= last_delivered);
         let Some((before, its_version)) = self.last.replace((round, version)) else { return 0 };
         let was_saved = version > its_version;
-        if !was_saved || before <= last_accepted || reached == Work::Idle {
+        if !was_saved || before <= last_delivered || reached == Work::Idle {
             return 0;
         }
         let (_, missed) = self.missed.get_or_insert((before, 0));

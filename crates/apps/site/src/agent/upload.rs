@@ -45,6 +45,8 @@ pub(super) type Trailer = watch::Sender<Option<Bytes>>;
 
 enum Ending {
     Accepted(Box<Receipt>),
+    /// The upload waits at a node for those of the site's mates.
+    Parked,
     Refused(Refusal),
     BytesLost,
 }
@@ -96,15 +98,31 @@ impl<L: Link> Uploader<L> {
         };
         let (round, is_new) = (upload.round, !self.outgoing.predates_boot && self.outgoing.trailer.is_none());
         let mut may_skip_offer = is_new && self.nodes.is_at_the_leader();
+        let mut stopwatch = Some(stopwatch);
+        // The wait for the site's mates says nothing about its link.
+        let mut note_arrival = || {
+            stopwatch.take().into_iter().for_each(|it| self.nodes.note_upload_time(it.arrived()));
+            self.nodes.note_delivery(round);
+        };
         loop {
             match self.attempt(&mut route, closed, std::mem::take(&mut may_skip_offer)).await? {
                 None => continue,
                 // An aggregator has the cluster key, so it could sign any receipt. The verdict must come from a replica.
-                Some(Ending::Accepted(_) | Ending::Refused(_)) if route.leave_aggregator() => continue,
+                Some(Ending::Accepted(_) | Ending::Parked | Ending::Refused(_))
+                    if route.leave_aggregator() =>
+                {
+                    continue;
+                }
+                Some(Ending::Parked) => {
+                    if self.nodes.last_delivery() != round {
+                        info!(round, "the update has arrived, and waits for those of this site's team");
+                    }
+                    note_arrival();
+                    continue;
+                }
                 Some(Ending::Accepted(receipt)) => match self.receipts.verify(*receipt, upload) {
                     Ok(receipt) => {
-                        self.nodes.note_upload_time(stopwatch.arrived());
-                        self.nodes.note_receipt(round);
+                        note_arrival();
                         info!(round, "the update was accepted");
                         return self.receipts.keep(receipt).await.map(|()| None);
                     }
@@ -161,6 +179,10 @@ impl<L: Link> Uploader<L> {
                 route.look_for_room();
                 return Ok(None);
             }
+            Outcome::Answered(Offer::Parked) => {
+                sleep_until(next_offer).await;
+                return Ok(Some(Ending::Parked));
+            }
             Outcome::Again => return Ok(None),
             Outcome::Refused(reason) => return Ok(Some(Ending::Refused(reason))),
         };
@@ -193,6 +215,7 @@ impl<L: Link> Uploader<L> {
                 _ = trailer_within(&self.trailer, self.nodes.timing.silence()).await;
                 None
             }
+            Outcome::Answered(Offer::Parked) => Some(Ending::Parked),
             Outcome::Answered(Offer::Wait) if skips_offer => None,
             // No honest node answers so, and it must not keep the site sending.
             Outcome::Answered(_) => Some(Ending::Refused(Refusal::WrongSize)),

@@ -18,7 +18,7 @@ use wardround_proofs::{Layout, Limits, OpenedMasks};
 use wardround_protocol::release::Format;
 use wardround_protocol::{
     AbortReason, Authorship, Charter, Conviction, Edges, Operation, Refusal, RoundId, Settings, SiteMessage,
-    SiteTimes, UploadSize, Version, WrongSecret,
+    SiteTimes, Upload, UploadSize, Version, WrongSecret,
 };
 use wardround_secagg::{Pass, RingIndex};
 
@@ -148,6 +148,8 @@ pub enum Command {
         node: NodeId,
         members: Vec<crate::KitRevocation>,
     },
+    /// A node has verified this upload, and keeps it out of its sums until the site's mates have delivered too.
+    Park(Upload),
 }
 
 impl Entry {
@@ -163,6 +165,7 @@ impl Command {
         match self {
             Self::Site { message, .. } => Some(message.round_id().study),
             Self::Batch(Batch { study, .. })
+            | Self::Park(Upload { study, .. })
             | Self::Stored { study, .. }
             | Self::Examined { study, .. }
             | Self::Decide { study, .. } => Some(*study),

@@ -75,6 +75,7 @@ impl Ledger {
             | Command::RevokedInKit { .. }
             | Command::Batch(_)
             | Command::FalseProof { .. }
+            | Command::Park(_)
             | Command::Stored { .. }
             | Command::Examined { .. }
             | Command::Refuse { .. }

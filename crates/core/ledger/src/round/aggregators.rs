@@ -39,6 +39,7 @@ impl Entry {
             | Command::Examined { .. }
             | Command::FalseProof { .. }
             | Command::Batch(_)
+            | Command::Park(_)
             | Command::Stored { .. }
             | Command::Refuse { .. }
             | Command::Decide { .. }

@@ -89,6 +89,9 @@ impl Round {
     /// meanwhile, it takes uploads again.
     pub(crate) fn seal(&mut self, authority: &Authority, audit: &mut Audit) {
         let may_seal = self.may_seal();
+        if may_seal {
+            self.leave_out_parked(audit);
+        }
         self.advance(|phase| match phase {
             Phase::Upload(intake) if !may_seal => Phase::Upload(intake.reopened()),
             Phase::Upload(intake) => {

@@ -52,6 +52,7 @@ impl Round {
         let has_failed = |mate: &Name| self.withdrawn.contains(mate) || !self.answered.contains(mate);
         self.counting().0.is_some()
             && (self.intake().is_some_and(|intake| intake.was_voided(site))
+                || self.has_parked(site)
                 || self.counting().mates_of(site).any(has_failed))
     }
 }

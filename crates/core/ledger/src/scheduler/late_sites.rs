@@ -9,7 +9,6 @@ use wardround_protocol::{Standing, Work};
 use super::closing::{AtWork, LONGEST_STRETCH};
 use super::context::SchedulerContext;
 use crate::Round;
-use crate::round::Intake;
 
 /// A large site that keeps missing versions is awaited in full at least once in so many.
 const MOST_VERSIONS_BETWEEN_CHANCES: u32 = 32;
@@ -20,7 +19,7 @@ impl SchedulerContext<'_> {
     /// Whether to give up a round that cannot be sealed without some of these online sites.
     ///
     /// Until some site has delivered, nobody is late, and the study may just have understated its training time.
-    pub(super) fn has_waited_for_late_sites(&self, round: &Round, intake: &Intake, late: &[&Name]) -> bool {
+    pub(super) fn has_waited_for_late_sites(&self, round: &Round, late: &[&Name]) -> bool {
         let has_waited = |times| {
             let mut wait = self.waits.late_sites.times(times);
             wait.floor = wait.floor.saturating_add(self.pace.outages());
@@ -31,11 +30,11 @@ impl SchedulerContext<'_> {
             return false;
         };
         // A batch that no node lists has a wait of its own, after which its sites can send their uploads again.
-        !intake.accepted.is_empty()
+        round.delivered().next().is_some()
             && round.batches().all(|(batch, _)| self.liveness.held.contains(batch))
             && (has_waited(1)
                 && (has_waited(1 << overruns.min(MOST_DOUBLINGS)) || self.could_go_on_after(round, late))
-                || self.is_past_its_limit(round, intake, late))
+                || self.is_past_its_limit(round, late))
     }
 
     /// Whether a round has reached the closing rule's limit, which may come before the least wait ends. One that lacks its quorum
@@ -43,7 +42,7 @@ impl SchedulerContext<'_> {
     ///
     /// The limit does not hold if a node has failed, or in another attempt that needs the same site. So it costs a slow
     /// site or a thin link one round at most.
-    fn is_past_its_limit(&self, round: &Round, intake: &Intake, late: &[&Name]) -> bool {
+    fn is_past_its_limit(&self, round: &Round, late: &[&Name]) -> bool {
         let age = self.liveness.round_age;
         let quorum_at = self.pace.quorum_at.unwrap_or(age.saturating_sub(self.pace.quiet()));
         let limit = self
@@ -55,7 +54,7 @@ impl SchedulerContext<'_> {
             self.liveness.since_node_failure.is_some_and(|since| since < age + self.waits.node_failure);
         let is_first_chance = late.iter().all(|site| self.study.rounds().attempts().overruns(site) == 0);
         let has_quorum = round.has_quorum_of_uploads();
-        (has_quorum || late.len() < intake.accepted.len())
+        (has_quorum || late.len() < round.delivered().count())
             && !has_node_failed
             && self.alarm.has_reached(self.pace.round_age(), self.waits.site_failover)
             && self.alarm.has_reached(self.pace.watched_for(), limit.saturating_add(self.pace.outages()))
@@ -63,7 +62,7 @@ impl SchedulerContext<'_> {
             && if has_quorum {
                 is_first_chance || self.could_go_on_after(round, late)
             } else {
-                self.could_replace(late, |site| intake.accepted.contains_key(site))
+                self.could_replace(late, |site| round.has_delivered(site))
             }
     }
 

@@ -7,7 +7,9 @@ use wardround_disclosure::IdleSites;
 use wardround_identity::{Digest, Name};
 use wardround_model::{Metrics, Vote};
 use wardround_plan::RepeatCause;
-use wardround_protocol::{AbortReason, Event, Invitation, Refusal, SiteMessage, Stage, WithdrawalCause};
+use wardround_protocol::{
+    AbortReason, Event, Invitation, Refusal, SiteMessage, Stage, Upload, WithdrawalCause,
+};
 
 use super::Study;
 use crate::alliance::audit::Audit;
@@ -47,6 +49,10 @@ impl Study {
 
     pub(crate) fn take_batch(&mut self, batch: Batch, shared: &mut Shared) -> Outcome {
         self.rounds.take_batch(batch, shared)
+    }
+
+    pub(crate) fn park(&mut self, upload: Upload, shared: &Shared) -> Outcome {
+        self.rounds.park(upload, shared)
     }
 
     pub(crate) fn note_stored(&mut self, storing_node: BootId, batches: &[Digest]) -> Outcome {

@@ -38,9 +38,9 @@ impl<L: Link> Nodes<L> {
         }
     }
 
-    /// Notes that a replica has accepted the site's upload in this round.
-    pub fn note_receipt(&self, round: u64) {
-        self.learned().last_receipt = round;
+    /// Notes that a replica has accepted or parked the site's upload in this round.
+    pub fn note_delivery(&self, round: u64) {
+        self.learned().last_delivery = round;
     }
 
     /// The first answer of any replica to this poll, which is none of the site's long polls.
@@ -70,9 +70,10 @@ impl<L: Link> Nodes<L> {
     pub(super) async fn watch_aggregator(&self) -> ! {
         let mut left_at = Instant::now();
         loop {
-            let last_receipt = self.last_receipt();
+            let last_delivery = self.last_delivery();
             sleep(jittered(CHECK_EVERY)).await;
-            let is_in_doubt = || self.has_better_than(self.current()) && self.last_receipt() == last_receipt;
+            let is_in_doubt =
+                || self.has_better_than(self.current()) && self.last_delivery() == last_delivery;
             if is_in_doubt() && self.misses_news().await && is_in_doubt() {
                 warn!(
                     "this site has missed a round or its study's end while it polled an aggregator; moving to a replica"
@@ -114,7 +115,7 @@ impl<L: Link> Nodes<L> {
             ))
             .await;
         }
-        self.last_receipt() < invitation.round
+        self.last_delivery() < invitation.round
     }
 
     fn take_refuge(&self) {
@@ -130,7 +131,8 @@ impl<L: Link> Nodes<L> {
         nodes
     }
 
-    fn last_receipt(&self) -> u64 {
-        self.learned().last_receipt
+    /// The last round that was noted by [`Self::note_delivery`].
+    pub fn last_delivery(&self) -> u64 {
+        self.learned().last_delivery
     }
 }

@@ -71,8 +71,8 @@ pub(super) struct Learned {
     pub failed_back: bool,
     /// The node that got the last long poll.
     pub last_polled: Option<usize>,
-    /// The last round in which the site's upload was accepted.
-    pub last_receipt: u64,
+    /// The last round in which the site's upload was accepted or parked.
+    pub last_delivery: u64,
 }
 
 impl<L: Link> Nodes<L> {
@@ -253,7 +253,7 @@ impl Polls {
             times: None,
             failed_back: false,
             last_polled: None,
-            last_receipt: 0,
+            last_delivery: 0,
         };
         Self {
             longest_hold,

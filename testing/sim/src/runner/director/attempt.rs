@@ -16,6 +16,8 @@ pub struct Attempt<Act> {
     latest: Moment,
     dealt: BTreeSet<usize>,
     finishing: BTreeSet<usize>,
+    /// The sites whose uploads are parked or accepted.
+    delivered: BTreeSet<usize>,
     pub accepted: BTreeSet<usize>,
     /// The first site that was let through with its shares of mask keys.
     first_with_mask_keys: Option<usize>,
@@ -42,6 +44,7 @@ impl<Act> Attempt<Act> {
             latest,
             dealt,
             finishing,
+            delivered: BTreeSet::new(),
             accepted,
             first_with_mask_keys,
             releasing,
@@ -123,7 +126,10 @@ impl<Act> Attempt<Act> {
     fn coordinator_moment(&mut self, site: usize, point: Point) -> Moment {
         match point {
             Point::Dealt if 2 * self.dealt.len() >= self.invited => return Moment::KeysShared,
-            Point::Accepted => return Moment::Uploads(self.accepted.len()),
+            Point::Parked | Point::Accepted => {
+                self.delivered.insert(site);
+                return Moment::Uploads(self.delivered.len());
+            }
             Point::Closed => return Moment::IntakeClosed,
             Point::BeforeLastByte => _ = self.finishing.insert(site),
             Point::BeforeMaskKeys => _ = self.first_with_mask_keys.get_or_insert(site),

@@ -194,9 +194,7 @@ impl Watched {
     pub async fn offer_now(&self, upload: &Signed<Upload>) -> Result<Offer, Error> {
         let request = Request::Offer(upload.body.clone());
         let offer = self.exchange(request, upload, self.node.offer(upload), Reply::of_offer).await?;
-        if matches!(offer, Offer::Accepted(_)) {
-            self.actor.reach(upload.body.round, Point::Accepted).await;
-        }
+        self.actor.note_answer(upload.body.round, &offer).await;
         Ok(offer)
     }
 

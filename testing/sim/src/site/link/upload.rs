@@ -90,8 +90,8 @@ async fn carry(
     };
     let Some(result) = put(&link, &upload, query, pieces, abandoned).await else { return };
     let is_accepted = matches!(result, Ok(Offer::Accepted(_)));
-    if is_accepted {
-        actor.reach(round, Point::Accepted).await;
+    if let Ok(offer) = &result {
+        actor.note_answer(round, offer).await;
     }
     if is_caught() {
         actor.until(|state| !state.delayed.contains(&round)).await;

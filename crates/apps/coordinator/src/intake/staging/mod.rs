@@ -234,10 +234,10 @@ impl Staging {
         self.arrivals.lock().entry(study).or_default().clone()
     }
 
-    /// The study's uploads that take up room.
+    /// The study's uploads that take up room. The parked ones take none, and no batch waits for them.
     pub fn of_study(&self, study: Digest) -> Vec<Arc<Slot>> {
         let mut slots = self.all();
-        slots.retain(|slot| slot.upload.body.study == study && !slot.is_closed());
+        slots.retain(|slot| slot.upload.body.study == study && !slot.is_closed() && !slot.is_parked());
         slots
     }
 

@@ -107,6 +107,12 @@ impl Rounds {
         Outcome::Judged(accepted.unwrap_or(verdicts))
     }
 
+    pub fn park(&mut self, upload: Upload, shared: &Shared) -> Outcome {
+        let admission = self.admit_again(upload.study, &upload, shared.roster, shared.audit.at);
+        let round = self.open.as_mut().filter(|_| admission == Ok(Admission::Welcome));
+        round.map_or(Outcome::NoOp, |round| round.park(upload))
+    }
+
     /// Takes a batch out of the open round, and its sites' acceptances with it.
     pub fn void(&mut self, batch: &Digest, audit: &mut Audit) -> Outcome {
         self.open.as_mut().map_or(Outcome::NoOp, |round| round.void(batch, &mut self.participation, audit))
@@ -125,6 +131,7 @@ impl Rounds {
             _ if number != self.last => Err(Refusal::WrongRound),
             Some(round) if !round.invited.contains(site) => Err(Refusal::NotInvited),
             Some(round) if !round.is_sealed() => Ok(round),
+            Some(round) if round.has_left_parked(site) => Err(Refusal::LeftOut),
             _ => Err(Refusal::Late),
         }
     }

@@ -1,0 +1,144 @@
+//! Keeps a proven upload out of this node's sums until its mates' uploads have arrived, here or at other nodes.
+//!
+//! A parked upload is on the disk and takes no room from others, so the mates that it waits for can always come in. If the
+//! disk cannot spare that room, the upload goes into a sum at once. A mate's failure then has the leader void that sum.
+//! `journal/parking.md` has the reasons.
+
+use std::sync::Arc;
+
+use tokio::time::sleep;
+use tracing::{debug, warn};
+use wardround_identity::{Digest, Name};
+use wardround_ledger::{Admission, Command, Outcome, Verdict};
+use wardround_net::blocking;
+use wardround_protocol::Upload;
+
+use super::Intake;
+use super::slot::Slot;
+use crate::log::{Log, LogView};
+use crate::peers::gossip::Gossip;
+
+pub struct Parking<'a> {
+    pub log: &'a Log,
+    pub gossip: &'a Gossip,
+    pub intake: &'a Intake,
+}
+
+/// What becomes of a proven upload next.
+enum Next {
+    Add,
+    TellTheLog,
+    Wait,
+    /// The round does not want it any more.
+    Close,
+}
+
+impl Parking<'_> {
+    /// Returns once the proven upload in this slot may go into a batch, or the slot is closed.
+    pub async fn wait_for_mates(&self, slot: &Arc<Slot>) {
+        let parks = self.log.ledger().open_round(slot.blob.round).is_some_and(|it| it.parks_uploads());
+        if parks && !slot.will_be_a_batch_by_itself() {
+            tokio::select! {
+                biased;
+                _ = slot.ending() => {}
+                () = self.park(slot) => {}
+            }
+            slot.unpark();
+        }
+    }
+
+    /// Whether the upload is parked, here or at a working peer, so that its site has nothing to send.
+    pub fn holds(&self, upload: &Upload) -> bool {
+        let here = self.intake.staging.slot(&upload.site, upload.round_id());
+        let is_parked = here.is_some_and(|slot| slot.is_parked() && slot.upload.body == *upload)
+            || self.is_parked_at_a_peer(upload);
+        is_parked && is_welcome(self.log, upload)
+    }
+
+    /// A peer is believed only while a mate is missing, since it may be unable to make batches.
+    pub fn is_parked_at_a_peer(&self, upload: &Upload) -> bool {
+        let waits = self
+            .log
+            .ledger()
+            .open_round(upload.round_id())
+            .is_some_and(|it| it.waits_for_a_mate(&upload.site));
+        waits && self.gossip.is_about_to_be_judged(&upload.hash)
+    }
+
+    /// Returns once [`Self::holds`] is false.
+    pub async fn until_unparked(&self, upload: &Upload) {
+        let mut entries = self.log.signals().of(upload.study).await.changes();
+        while self.holds(upload) {
+            tokio::select! {
+                _ = entries.changed() => {}
+                () = sleep(self.log.timing.report_interval()) => {}
+            }
+        }
+    }
+
+    async fn park(&self, slot: &Arc<Slot>) {
+        let upload = &slot.upload.body;
+        let mut entries = self.log.signals().of(upload.study).await.changes();
+        loop {
+            match self.next(upload) {
+                Next::Add => return,
+                Next::Close => return self.intake.staging.close(slot, Verdict::Again),
+                Next::TellTheLog => {
+                    if self.log.insist(Command::Park(upload.clone())).await != Outcome::Done {
+                        sleep(self.log.timing.retry_pause()).await;
+                    }
+                }
+                Next::Wait if slot.is_parked() => {}
+                Next::Wait if self.move_to_disk(slot).await => continue,
+                Next::Wait => return,
+            }
+            tokio::select! {
+                _ = entries.changed() => {}
+                () = sleep(self.log.timing.report_interval()) => {}
+            }
+        }
+    }
+
+    fn next(&self, upload: &Upload) -> Next {
+        let (staging, id) = (&self.intake.staging, upload.round_id());
+        let is_held = |mate: &Name, hash: &Digest| {
+            staging.slot(mate, id).is_some_and(|slot| slot.is_whole())
+                || self.gossip.is_about_to_be_judged(hash)
+        };
+        if !is_welcome(self.log, upload) {
+            return Next::Close;
+        }
+        let lacks_room = staging.rooms.lacks().iter().any(|(round, _)| *round == id);
+        match self.log.ledger().open_round(id) {
+            None => Next::Close,
+            // It may open again.
+            Some(round) if round.is_closed() => Next::Wait,
+            Some(round) if !round.has_parked(&upload.site) => Next::TellTheLog,
+            Some(round) if lacks_room || round.may_add(&upload.site, is_held) => Next::Add,
+            Some(_) => Next::Wait,
+        }
+    }
+
+    /// Returns false if the disk would have no room left for a mate's upload, or fails.
+    async fn move_to_disk(&self, slot: &Arc<Slot>) -> bool {
+        let Upload { site, round, .. } = &slot.upload.body;
+        let bytes = slot.size.body * if slot.blob.spool.is_in_memory() { 2 } else { 1 };
+        if !self.intake.store.has_room_for(slot.blob.round, bytes, false).await.unwrap_or(false) {
+            warn!(
+                "the disk is too full to park the upload of {site}, so a dropout may make others send again"
+            );
+            return false;
+        }
+        let parked = slot.clone();
+        let moved = blocking(move || parked.park()).await;
+        match &moved {
+            Ok(()) => debug!("the upload of {site} for round {round} is parked"),
+            Err(error) => warn!("the upload of {site} cannot be parked: {error}"),
+        }
+        moved.is_ok()
+    }
+}
+
+fn is_welcome(log: &LogView, upload: &Upload) -> bool {
+    log.ledger().admit_again(upload, log.now()) == Ok(Admission::Welcome)
+}
