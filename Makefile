@@ -134,6 +134,7 @@ safeguards: .venv-safeguards/ready
 # The searches that are too long for `test`. Each takes minutes or more.
 searches:
 	HISTORIES=3000 $(CARGO_TEST) --test ledger -- histories::
+	HISTORIES=10000 $(CARGO_TEST) --test ledger -- solving::
 	$(CARGO_TEST) --test ledger -- --ignored thousands_of_histories
 	$(CARGO_TEST) --lib --test inquest -- --ignored in_longer_runs crowds::
 	for seed in 0 1 2 3; do WARDROUND_SEED=$$seed $(CARGO_TEST) --test cluster -- --ignored random_moves:: || exit 1; done

@@ -927,7 +927,7 @@ components:
                   items:
                     type: object
                     properties:
-                      cause: {enum: [awaited, awaited_for_sums, gone, idle, offline, late, needs_revision, absent, no_samples, resting, new_samples]}
+                      cause: {enum: [awaited, awaited_for_sums, gone, idle, offline, late, needs_revision, absent, no_samples, resting, new_samples, restored]}
                       sites: {type: array, items: {$ref: "#/components/schemas/Name"}}
                       mates: {type: array, items: {$ref: "#/components/schemas/Name"}}
                       holds_study: {type: boolean}

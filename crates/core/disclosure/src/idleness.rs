@@ -52,9 +52,10 @@ impl IdleSites {
     /// Whether a sum may be opened in which so many of the sites that have a weight are idle.
     ///
     /// A site that sends zeros although it was told to withdraw could as well send next to nothing. It counts as a
-    /// colluder, and must not be able to stop the study.
+    /// colluder, and must not be able to stop the study. If only some resting sites are idle, nobody knows which have moved,
+    /// and those could later rest again.
     pub fn allows_sum(&self, idle: usize, sites: usize) -> bool {
-        *self != Self::SendZeros || idle == 0 || idle >= sites
+        *self != Self::SendZeros && idle >= self.resting() || idle == 0 || idle >= sites
     }
 }
 
@@ -81,6 +82,11 @@ impl Idleness {
     /// new mates must be found out again.
     pub fn for_other_teams(&self) -> Self {
         Self { may_rest: self.may_rest.clone(), ..Self::default() }
+    }
+
+    /// What holds in a cluster that was restored from a backup. Any site may have moved in a first sum that the backup lacks.
+    pub fn after_a_restore(&self) -> Self {
+        Self { may_rest: Some(self.may_rest.clone().unwrap_or_default()), ..Self::default() }
     }
 
     /// A sum has stayed closed because some of its sites were idle.

@@ -60,6 +60,8 @@ pub enum TeamCause {
     Resting,
     /// Their samples have changed since their teams formed.
     NewSamples,
+    /// They have no team, and may have had one after the backup from which the cluster was restored.
+    Restored,
 }
 
 impl TeamStatus {
@@ -121,6 +123,12 @@ impl fmt::Display for TeamNote {
                 f,
                 "No team: {sites}. The sums with and without them would show their own parts, so only the root can add \
                  them, with {RENEW}."
+            ),
+            TeamCause::Restored => write!(
+                f,
+                "No team: {sites}. They may have had teams after the backup from which the cluster was restored, and other \
+                 teams could show their updates. So they form teams only once they have all approved a revision, which \
+                 the root makes with `wardround study sign --revises --renew-teams` and then `wardround study revise`."
             ),
             TeamCause::Absent => write!(f, "No team yet, and offline: {sites}."),
             TeamCause::NoSamples => write!(f, "No team, because their trainers declare no samples: {sites}."),

@@ -55,6 +55,10 @@ pub async fn restore_the_cluster_and_go_back() {
         Steering::WaiveRestore(env.cast.root.sign(waiver))
     })
     .await;
+    if env::with(|env| env.log.study().is_some_and(|study| study.charter.body.has_teams())) {
+        // The backup has no teams, and none form until every hospital has approved that.
+        revise(Exposed::EverySite).await;
+    }
     go_back().await;
     env::with(|env| {
         assert_eq!(env.log.study().map(|study| study.versions().len()), Some(3));
@@ -67,7 +71,7 @@ pub async fn act_during_the_storm() {
         sleep(Duration::from_millis(env::with(|env| env.draw(1..4_000)))).await;
         match env::with(|env| env.is_stormy().then(|| env.draw(0..9))) {
             None => break,
-            Some(0) if env::with(|env| env.log.cursor().round % 2 == 0) => revise().await,
+            Some(0) if env::with(|env| env.log.cursor().round % 2 == 0) => revise(Exposed::NOBODY).await,
             Some(0) => amend().await,
             Some(1) => stop_for_a_while().await,
             Some(2 | 3) => go_back().await,
@@ -113,7 +117,7 @@ async fn amend() {
 }
 
 /// The new terms allow a shorter time box. Every hospital approves them at once, and its agent has yet to learn of them.
-async fn revise() {
+async fn revise(exposes: Exposed) {
     steer(|env, study| {
         let old = &study.charter.body;
         let revision = Revision {
@@ -121,8 +125,8 @@ async fn revise() {
             number: old.revision_number() + 1,
             predecessor: old.terms_digest(),
             settings: study.settings().clone(),
-            exposes: Exposed::NOBODY,
-            renews_teams: false,
+            renews_teams: exposes == Exposed::EverySite,
+            exposes: exposes.clone(),
             began_as_v1: false,
         };
         let (signed_at, least_training_ms) = (env.true_time(), old.least_training_ms - 1);

@@ -20,6 +20,11 @@ pub(crate) struct TeamRecord {
     /// The study is of an earlier release, whose sums were over changing sites or weights. Teams would change what its
     /// hospitals have approved, and teams of one would remove a protection, so a revision must choose.
     pub awaits_revision: bool,
+    /// The teams of earlier studies that had no site in this one. A revision that adds one of their sites exposes that team.
+    pub left_behind: Teams,
+    /// The cluster was restored from a backup, which may lack teams that had formed. Cutting their sites anew could show
+    /// most of them, so a site without a team gets one only once a revision has named all such sites.
+    pub may_lack_teams: bool,
 }
 
 impl TeamRecord {
@@ -41,6 +46,10 @@ impl TeamRecord {
     /// Takes the teams that a revision has mended. What was learnt of idle sites was about the old ones.
     pub fn mend(&mut self, teams: Teams) {
         (self.teams, self.inherited, self.idleness) = (teams, None, self.idleness.for_other_teams());
+    }
+
+    pub fn note_cluster_restored(&mut self) {
+        (self.may_lack_teams, self.idleness) = (true, self.idleness.after_a_restore());
     }
 
     pub fn add(&mut self, teams: Vec<Team>, audit: &mut Audit) {

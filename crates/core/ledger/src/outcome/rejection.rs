@@ -168,7 +168,8 @@ pub enum Rejection {
     #[error(
         "the study {0} adds up the same named sums on this model, and the totals of such studies could differ by the numbers \
          of one or two hospitals. Let that study save a version, and then start one that names its hospitals in `sites` and \
-         has their number as its `quorum`. Or sign a study with accepted_risks = [\"same_model\"]"
+         has their number as its `quorum`. A revision must keep to such sites too, or name the hospitals that it exposes. Or \
+         sign a study with accepted_risks = [\"same_model\"]"
     )]
     SameSums(Name),
     #[error("this study counts whoever delivers, so it has no teams to form")]

@@ -9,7 +9,7 @@ use crate::{Rejection, Studies, Study};
 impl Studies {
     /// The latest study that has made this charter's first model, with those of its teams that have a site in the new one.
     pub(crate) fn teams_to_inherit(&self, new: &Charter) -> Result<Option<(&Study, Teams)>, Rejection> {
-        let Some(rule) = new.team_rule() else {
+        let Some(rule) = new.team_rule().filter(|_| new.takes_teams()) else {
             return Ok(None);
         };
         let digest = new.digest();
@@ -17,9 +17,13 @@ impl Studies {
             let mut made = study.versions().iter().filter(|it| it.hash != study.charter.body.first_model);
             study.charter.body.trains() && made.any(|version| self.is_first_model(version.hash, new, digest))
         };
-        let mut earlier =
-            self.iter().rev().filter(has_made_it).map(|study| (study, new.teams_to_take(study.teams())));
-        let Some((earlier, teams)) = earlier.find(|(_, teams)| !teams.is_empty()) else { return Ok(None) };
+        let earlier = self.iter().filter(has_made_it).map(|it| (it, new.teams_to_take(&it.teams_ever())));
+        let Some((earlier, teams)) = earlier.max_by_key(|(_, teams)| !teams.is_empty()) else {
+            return Ok(None);
+        };
+        if teams.is_empty() {
+            return Ok(Some((earlier, teams)));
+        }
         let refuse = |why: String| Rejection::UnfitTeams { earlier: earlier.name().clone(), why };
         let heaviest = teams.iter().flat_map(|team| team.0.values().copied()).max().unwrap_or(0);
         if heaviest > new.max_weight {

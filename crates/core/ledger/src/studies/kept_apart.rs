@@ -80,14 +80,44 @@ impl Studies {
     /// A study keeps to the sites of its own first totals. If it continues or repeats other studies, its charter must fix
     /// those sites, so that they can be compared with the others' now.
     pub(crate) fn check_sums_stay_apart(&self, new: &Charter, roster: &Roster) -> Result<(), Rejection> {
+        let is_ours = |model| self.is_first_model(model, new, new.digest());
+        self.check_totals(new, new.fixed_sites().map(BTreeSet::from_iter), Totals::new(), &is_ours, roster)
+    }
+
+    /// The same for the sites that a revision would give a study. Only the sites that it names may be exposed.
+    pub(crate) fn check_revised_sums_stay_apart(
+        &self,
+        study: &Study,
+        new: &Charter,
+        roster: &Roster,
+    ) -> Result<(), Rejection> {
+        if study.teams().is_empty() {
+            let is_alike = new.fixed_sites() == study.charter.body.fixed_sites();
+            return if is_alike { Ok(()) } else { self.check_sums_stay_apart(new, roster) };
+        }
+        let is_ours = |model| {
+            self.is_first_model(model, new, study.digest)
+                || study.versions().iter().any(|it| it.hash == model)
+        };
+        let own_totals = study.sites_of_all_totals().map(|it| names(it, roster)).collect();
+        self.check_totals(new, Some(study.sites_under(new, roster)), own_totals, &is_ours, roster)
+    }
+
+    /// Compares a total over the `own` sites with these `totals`, and with other studies' at the models that `is_ours` takes.
+    fn check_totals<'a>(
+        &'a self,
+        new: &Charter,
+        own: Option<BTreeSet<&'a Name>>,
+        mut totals: Totals<'a>,
+        is_ours: &dyn Fn(Digest) -> bool,
+        roster: &'a Roster,
+    ) -> Result<(), Rejection> {
         if !must_keep_sums_apart(new) {
             return Ok(());
         }
-        let digest = new.digest();
-        let (mut totals, mut overlapping) = (Totals::new(), None);
+        let (digest, mut overlapping) = (new.digest(), None);
         for other in self.iter().filter(|it| it.digest != digest && share_a_sum(new, &it.charter.body)) {
             let terms = &other.charter.body;
-            let is_ours = |model| self.is_first_model(model, new, digest);
             if is_about_to_add_up(other) && is_ours(terms.first_model) && terms.fixed_sites().is_none() {
                 let sites = terms.members.sites.as_ref();
                 if sites.is_none_or(|it| it.iter().any(|site| new.members.has_site(site))) {
@@ -100,11 +130,12 @@ impl Studies {
             }
             totals.append(&mut sets);
         }
-        let exposes_a_site = |own: &BTreeSet<Name>| {
-            let with_own = Totals::from_iter(totals.iter().cloned().chain([own.iter().collect()]));
-            with_own != totals && !exposed_sites(&with_own).is_subset(&exposed_sites(&totals))
+        let exposes_a_site = |own: &BTreeSet<&Name>| {
+            let with_own = Totals::from_iter(totals.iter().cloned().chain([own.clone()]));
+            let is_named = |site: &&Name| new.revision.as_ref().is_some_and(|it| it.exposes.has(site));
+            with_own != totals && !(&exposed_sites(&with_own) - &exposed_sites(&totals)).iter().all(is_named)
         };
-        let is_unsafe = |_: &&Name| new.fixed_sites().is_none_or(exposes_a_site);
+        let is_unsafe = |_: &&Name| own.as_ref().is_none_or(exposes_a_site);
         overlapping.filter(is_unsafe).map_or(Ok(()), |other| Err(Rejection::SameSums(other.clone())))
     }
 
@@ -135,7 +166,8 @@ fn totals_at<'a>(study: &'a Study, is_the_model: impl Fn(Digest) -> bool, roster
     let charter = &study.charter.body;
     let mut totals: Totals =
         if charter.keeps_its_sites() && study.versions().iter().any(|it| is_the_model(it.hash)) {
-            study.sites_of_all_totals().map(|it| names(it, roster)).collect()
+            let opened = study.sites_of_all_totals().map(|it| names(it, roster));
+            opened.chain(study.sites_of_coming_totals(roster)).collect()
         } else {
             study.sites_of_totals_at(&is_the_model).map(|it| names(it, roster)).collect()
         };

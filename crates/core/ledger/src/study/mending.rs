@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use wardround_disclosure::{Mended, SiteWeights, Team, Teams};
 use wardround_identity::{Name, Time};
+use wardround_protocol::Charter;
 
 use super::Study;
 use super::revisions::Proposal;
@@ -16,11 +17,14 @@ pub(super) struct Outlook {
     pub change: Result<Change, Obstacle>,
 }
 
+#[derive(Default)]
 pub(super) struct Change {
     /// `None` if the teams stay as they are.
     pub teams: Option<Teams>,
     pub exposed: BTreeSet<Name>,
     pub frees_clipping: bool,
+    /// Whether it names all the sites whose teams a backup may lack.
+    pub names_lost_teams: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -46,7 +50,7 @@ impl Study {
         let mut exposed = BTreeSet::from_iter(changed.flat_map(Team::sites).cloned());
         let mut change = self.mended(proposal, &weights).map(|mended| {
             exposed.extend(mended.iter().flat_map(|it| &it.exposed).cloned());
-            Change { teams: mended.map(|it| it.teams), exposed: BTreeSet::new(), frees_clipping: false }
+            Change { teams: mended.map(|it| it.teams), ..Change::default() }
         });
 
         if self.teams.awaits_revision && !self.sites_of_opened_sums(roster).is_empty() {
@@ -55,6 +59,16 @@ impl Study {
             exposed.extend(
                 roster.sites().filter(|(_, site)| was_counted(site.number)).map(|(name, _)| name.clone()),
             );
+        }
+
+        let returning =
+            self.teams.left_behind.iter().filter(|it| it.sites().any(|it| new.members.has_site(it)));
+        exposed.extend(returning.flat_map(Team::sites).cloned());
+        let adds_a_site = weights.keys().any(|site| self.teams_to_mend().team_of(site).is_none());
+        let names_lost_teams = (revision.renews_teams || adds_a_site && !self.teams_to_mend().is_empty())
+            && self.may_have_lost_teams(roster);
+        if names_lost_teams {
+            exposed.extend(self.sites_without_a_team(roster));
         }
 
         let clipped =
@@ -76,7 +90,31 @@ impl Study {
         let mut awaited = &exposed | &self.sites_to_weigh(proposal, roster);
         awaited
             .retain(|it| new.members.has_site(it) && !is_shut_out(it) && !proposal.consents.contains_key(it));
-        Outlook { awaited, change: change.map(|change| Change { exposed, frees_clipping, ..change }) }
+        Outlook {
+            awaited,
+            change: change.map(|change| Change { exposed, frees_clipping, names_lost_teams, ..change }),
+        }
+    }
+
+    /// The sites of a study with named sums under this revision, once all that it names have approved it.
+    pub(crate) fn sites_under<'a>(&'a self, new: &'a Charter, roster: &'a Roster) -> BTreeSet<&'a Name> {
+        let joins = |site: &&Name| {
+            new.revision.as_ref().is_some_and(|revision| {
+                revision.exposes.has(site)
+                    && (revision.renews_teams || !self.charter.body.members.has_site(site))
+            })
+        };
+        let known = roster.sites().map(|(site, _)| site).chain(new.members.sites.iter().flatten());
+        self.teams().sites().chain(known.filter(joins)).filter(|site| new.members.has_site(site)).collect()
+    }
+
+    /// The sites that such a study will add up next: its team, and what a proposed revision would make of that.
+    pub(crate) fn sites_of_coming_totals<'a>(&'a self, roster: &'a Roster) -> Vec<BTreeSet<&'a Name>> {
+        if self.teams().is_empty() || self.is_finished() {
+            return Vec::new();
+        }
+        let proposed = self.revisions.proposal.iter().map(|it| self.sites_under(&it.charter.body, roster));
+        proposed.chain([self.teams().sites().collect()]).collect()
     }
 
     /// A study that continues another has that one's teams, even before they have formed anew.

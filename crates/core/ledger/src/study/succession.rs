@@ -93,6 +93,7 @@ impl Study {
     /// The restored cluster has formed at this time, which the root's waiver must name.
     pub(crate) fn note_restored_cluster_formed(&mut self, at: Time) {
         self.opened_sums.note_cluster_restored(at);
+        self.teams.note_cluster_restored();
         self.rounds.skip_all_before(at);
     }
 

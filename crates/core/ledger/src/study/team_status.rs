@@ -24,10 +24,15 @@ impl Study {
         let expected = BTreeSet::from_iter(self.expected_sites(roster, now));
         let is_online = |site: &Name| roster.get(site).is_some_and(|site| online(site.number));
         let mut by_cause: BTreeMap<TeamCause, Vec<&Name>> = BTreeMap::new();
+        let may_have_lost_teams = self.may_have_lost_teams(roster);
         // A team that has left whole keeps nobody out.
         let staying = teams.iter().filter(|team| team.sites().any(|site| expected.contains(site)));
         for site in BTreeSet::from_iter(staying.flat_map(Team::sites).chain(expected.iter().copied())) {
-            let cause = self.cause_of(site, expected.contains(site), is_online(site), &declared);
+            let cause = if may_have_lost_teams && self.teams_to_keep().team_of(site).is_none() {
+                Some(TeamCause::Restored)
+            } else {
+                self.cause_of(site, expected.contains(site), is_online(site), &declared)
+            };
             if let Some(cause) = cause.filter(|_| !self.is_finished()) {
                 by_cause.entry(cause).or_default().push(site);
             }
@@ -42,9 +47,11 @@ impl Study {
                     TeamCause::Awaited | TeamCause::AwaitedForSums => {
                         declared.len() >= quorum && !self.is_forming_ordered()
                     }
-                    TeamCause::Gone | TeamCause::Idle | TeamCause::Late | TeamCause::NeedsRevision => {
-                        !can_go_on
-                    }
+                    TeamCause::Gone
+                    | TeamCause::Idle
+                    | TeamCause::Late
+                    | TeamCause::NeedsRevision
+                    | TeamCause::Restored => !can_go_on,
                     TeamCause::NoSamples => teams.is_empty() && declared.len() < quorum,
                     _ => false,
                 }

@@ -1,5 +1,7 @@
 //! How a study's teams form, and what it learns of their idle sites.
 
+use std::collections::BTreeSet;
+
 use wardround_disclosure::{Counting, SiteWeights, Team, Teams, Unfit};
 use wardround_identity::{Name, Time};
 use wardround_protocol::{AbortReason, Event, Stage};
@@ -19,6 +21,30 @@ impl Study {
     /// The teams that no later ones may split: the study's own, or until they form those of the study that it continues.
     pub fn teams_to_keep(&self) -> &Teams {
         self.teams.inherited.as_ref().map_or(self.teams(), |(_, earlier)| earlier)
+    }
+
+    /// Its teams, and those of earlier studies that it has done without.
+    pub(crate) fn teams_ever(&self) -> Teams {
+        self.teams().with(self.teams.left_behind.iter().cloned())
+    }
+
+    /// The sites that have no team, of all that any of its charters has let in.
+    pub(super) fn sites_without_a_team(&self, roster: &Roster) -> BTreeSet<Name> {
+        let enrolled = || roster.sites().map(|(site, _)| site.clone()).collect();
+        let mut sites = self.members_ever().sites.unwrap_or_else(enrolled);
+        sites.retain(|site| self.teams_to_keep().team_of(site).is_none());
+        sites
+    }
+
+    /// Whether those sites may have had teams that the cluster's backup lacks. A study that has always needed all its sites
+    /// can only have had the one team that it would form again.
+    pub(super) fn may_have_lost_teams(&self, roster: &Roster) -> bool {
+        let needs_all = || {
+            let sites = self.sites_without_a_team(roster).len();
+            let mut charters = self.revisions.earlier.iter().chain([&self.charter]);
+            self.teams_to_keep().is_empty() && charters.all(|it| sites <= it.body.least_quorum as usize)
+        };
+        self.teams.may_lack_teams && self.charter.body.has_teams() && !needs_all()
     }
 
     pub(crate) fn counting(&self) -> Counting<'_> {
@@ -66,7 +92,14 @@ impl Study {
         if self.teams().is_empty() && present.len() < self.settings().quorum as usize {
             return Err(Unfit::TooFew);
         }
-        self.teams.new_teams(&rule, present, self.expected_sites(roster, now).len())
+        let mut present = present.clone();
+        if self.may_have_lost_teams(roster) {
+            if self.teams.inherited.is_none() {
+                return Ok(Vec::new());
+            }
+            present.clear();
+        }
+        self.teams.new_teams(&rule, &present, self.expected_sites(roster, now).len())
     }
 
     /// Each replica cuts the teams itself. The leader only says who is there, and with what weight.
@@ -106,8 +139,13 @@ impl Study {
 
     /// This study continues the `earlier` one, and must take these of its teams.
     pub(crate) fn inherit_teams(&mut self, earlier: &Study, teams: Teams) {
-        self.teams.inherited = Some((earlier.name().clone(), teams));
-        self.teams.idleness = earlier.teams.idleness.for_other_teams();
+        let is_left_behind = |team: &Team| !teams.iter().any(|taken| taken == team);
+        self.teams.left_behind = earlier.teams_ever().keeping(is_left_behind);
+        if !teams.is_empty() {
+            self.teams.inherited = Some((earlier.name().clone(), teams));
+            self.teams.idleness = earlier.teams.idleness.for_other_teams();
+            self.teams.may_lack_teams = earlier.teams.may_lack_teams;
+        }
     }
 
     /// Learns from the idle sites of a round that has ended, in an abort for this reason or else with a version.

@@ -88,3 +88,13 @@ fn a_study_goes_on_by_itself_if_all_updates_grow_after_a_lost_sum_that_clipped_a
     let is_saved = (0..6).any(|_| saves(&mut rig, &[60; 5], 0..5));
     assert!(is_saved, "known issue: grown-updates-wait: six rounds were repeated");
 }
+
+/// The sums before and after the restore then differ by a multiple of one site's update.
+#[test]
+#[should_panic(expected = "known issue: restore-forgets-weights")]
+fn a_study_of_all_its_sites_keeps_its_weights_after_a_restore_from_before_its_first_round() {
+    let mut rig = study_with_teams(3, 3, |_| {});
+    crate::lost_teams::lose_teams(&mut rig, &[300, 200, 100]);
+    let outcome = rig.decide(wardround_ledger::Decision::FormTeams(weighing(&[300, 200, 150])));
+    assert_eq!(outcome, Outcome::NoOp, "known issue: restore-forgets-weights: the team has other weights");
+}

@@ -13,10 +13,14 @@ impl Charter {
         self.privacy.is_none() && !self.accepts(Risk::ChangingSites)
     }
 
+    /// Whether the study must take the teams of one that it continues.
+    pub fn takes_teams(&self) -> bool {
+        self.has_teams() && self.trains() && !self.accepts(Risk::SameModel)
+    }
+
     /// Those of an `earlier` study's teams that this one must take, if it starts from a model which that study has made.
     pub fn teams_to_take(&self, earlier: &Teams) -> Teams {
-        let must_take = self.has_teams() && self.trains() && !self.accepts(Risk::SameModel);
-        earlier.keeping(|team| must_take && team.sites().any(|site| self.members.has_site(site)))
+        earlier.keeping(|team| self.takes_teams() && team.sites().any(|site| self.members.has_site(site)))
     }
 
     /// What a team must be. It is `None` with teams of one.

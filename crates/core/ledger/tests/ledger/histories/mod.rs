@@ -14,16 +14,13 @@ use std::time::Duration;
 
 use rand::prelude::*;
 use rayon::prelude::*;
-use wardround_encoding::{Exposure, MARK_WIDTH, Repeat, Review};
 use wardround_fixtures::CurrentStudy;
-use wardround_identity::Name;
 use wardround_ledger::{Decision, Study};
 use wardround_plan::{ClipNorm, Forecast};
 use wardround_protocol::{AbortReason, Charter, Risk, SiteMessage, Stage};
-use wardround_secagg::Pass;
-use wardround_words::Words;
 
 use self::operator::Operator;
+pub use self::operator::traced_seed;
 use self::promises::{Promise, Promises};
 use crate::rig::*;
 
@@ -225,7 +222,7 @@ impl History {
         if self.study().is_scoring() {
             return self.end_the_scoring_round();
         }
-        let reports = self.reports();
+        let reports = self.rig.plain_reports();
         let learned = self.review(&reports)?;
         self.meddle_in_the_round()?;
         if self.strikes(4) {
@@ -259,49 +256,11 @@ impl History {
         Some(())
     }
 
-    /// The sum of the size reports of the sealed sites.
-    fn reports(&self) -> Vec<i64> {
-        let (rig, mut reports) = (&self.rig, vec![0; 96]);
-        let counted = rig.ledger.round().unwrap().progress().accepted;
-        for site in (0..self.weights.len()).filter(|&site| counted.contains(&name(site))) {
-            let sent = rig.encode(site).0;
-            let report = &sent[rig.format().layout().values() as usize..];
-            reports.iter_mut().zip(report).for_each(|(sum, it)| *sum += it);
-        }
-        reports
-    }
-
     /// Decides as the leader does. If the sum is then opened, it returns what the study learns by saving it.
     fn review(&mut self, reports: &[i64]) -> Option<Forecast> {
         self.send_shares_until(Study::can_review, Rig::send_confirmations);
         self.send_shares_until(Study::can_review, Rig::send_mask_keys);
-        let (rig, format) = (&self.rig, self.rig.format());
-        let (study, round) = (rig.ledger.study().unwrap(), rig.ledger.round().unwrap());
-        let context = round.context().unwrap();
-        let weight = |site: &Name| round.weight_of(site).unwrap();
-        let weights = Vec::from_iter(round.progress().accepted.iter().map(weight));
-        let forecast = Forecast { plan: context.plan.clone(), ..study.forecast().clone() };
-        let resting = round.invitation().idle_sites.resting();
-        let (decision, learned) = match format
-            .planned()
-            .unwrap()
-            .review_with_resting(&forecast, reports, &weights, 1, resting)
-        {
-            Review::Open(opening) => {
-                let (forecast, idle_sites) = (opening.forecast().clone(), opening.idle_sites());
-                let learned =
-                    opening.judge(&[], &Words::from_signed(MARK_WIDTH, &[0]), &rig.model, &[]).unwrap().next;
-                (Decision::OpenSum { forecast, idle_sites }, Some(learned))
-            }
-            Review::Repeat(Repeat { cause, next }) => {
-                (Decision::Repeat { after: Pass::Reports, cause, next, inquiry: None }, None)
-            }
-            Review::KeepClosed(Exposure::OneSiteOutweighs) => {
-                (Decision::Abort(AbortReason::OneSiteOutweighs), None)
-            }
-            Review::KeepClosed(Exposure::TooFewMoved) => (Decision::Abort(AbortReason::TooFewMoved), None),
-            Review::Malformed => panic!("the reports are honest"),
-        };
+        let (decision, learned) = self.rig.decision_from(reports);
         self.rig.order(decision);
         learned.filter(|_| self.rig.ledger.round().is_some())
     }

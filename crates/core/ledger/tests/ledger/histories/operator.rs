@@ -175,6 +175,8 @@ impl History {
         let mut sites = Vec::from_iter(0..self.sites_left());
         sites.shuffle(&mut self.rng);
         sites.into_iter().for_each(|site| _ = self.rig.approve(&revision, site, self.weights[site]));
+        // The rig's spare site takes no part.
+        self.rig.approve(&revision, self.weights.len(), 0);
     }
 
     /// Gives the study more rounds.
@@ -351,10 +353,8 @@ impl History {
         let goes_on = self.goes_on() || {
             // No site has fewer samples, so all then weigh alike.
             let lightest = *self.weights.iter().min().unwrap();
-            // The rig's spare site takes no part, so the revision must not wait for it.
-            let named = Exposed::Sites((0..self.weights.len()).map(name).collect());
             self.revise_with(|charter, revision| {
-                (charter.max_weight, revision.renews_teams, revision.exposes) = (lightest, true, named)
+                (charter.max_weight, revision.renews_teams) = (lightest, true)
             });
             self.goes_on()
         };

@@ -31,10 +31,12 @@ impl Rig {
         self.steer(Steering::Revise(revision.clone().into()))
     }
 
+    /// A site without `samples` declares no weight.
     pub fn approve(&mut self, revision: &Signed<Charter>, site: usize, samples: u32) -> Outcome {
         let (terms, weight) = (revision.body.terms_digest(), Some(revision.body.weight_of(samples.into())));
+        let weight = weight.filter(|_| samples > 0);
         let consent = Consent { study: self.study(), terms, site: name(site), weight };
-        self.send(site, SiteMessage::Consent(key(site).sign(consent)))
+        self.send(site, SiteMessage::Consent(self.key(site).sign(consent)))
     }
 
     /// Proposes a revision, which the sites with these samples all approve.

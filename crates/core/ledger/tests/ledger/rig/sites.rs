@@ -10,7 +10,7 @@ use wardround_protocol::{
 };
 use wardround_secagg::{Secret, Secrets};
 
-use super::{Rig, key, name};
+use super::{Rig, name};
 
 macro_rules! heard {
     ($rig:expr, $site:expr, $kind:path) => {
@@ -50,13 +50,13 @@ impl Rig {
         let share_key = self.secrets(site).share_key();
         let mut keys = Keys { study: self.study(), round: self.round(), site: name(site), share_key };
         edit(&mut keys);
-        SiteMessage::Keys(key(site).sign(keys))
+        SiteMessage::Keys(self.key(site).sign(keys))
     }
 
     pub fn deal(&self, site: usize, edit: impl FnOnce(&mut Dealing)) -> Deal {
         let (seated, secrets) = (heard!(self, site, SiteEvent::Committee), self.secrets(site));
         let (study, round, committee) = (self.study(), self.round(), seated.digest());
-        let binding = binding(&study, round, &committee, &name(site), &key(site).public());
+        let binding = binding(&study, round, &committee, &name(site), &self.key(site).public());
         let (terms, encrypted_shares) =
             secrets.deal(binding.as_bytes(), &seated.share_keys(), seated.threshold(1)).unwrap();
         let (mask_key, possession) = (secrets.mask_key(), secrets.prove_mask_key(binding.as_bytes()));
@@ -64,7 +64,7 @@ impl Rig {
             study,
             round,
             site: name(site),
-            signer: key(site).public(),
+            signer: self.key(site).public(),
             committee,
             mask_key,
             possession,
@@ -73,7 +73,7 @@ impl Rig {
             noise: None,
         };
         edit(&mut dealing);
-        Deal { dealing: key(site).sign(dealing), encrypted_shares }
+        Deal { dealing: self.key(site).sign(dealing), encrypted_shares }
     }
 
     /// The ledger never sees the bytes, so any hash will do.
@@ -88,7 +88,7 @@ impl Rig {
             hash: Digest::of(&[site as u8]),
         };
         edit(&mut upload);
-        key(site).sign(upload)
+        self.key(site).sign(upload)
     }
 
     /// The first poll of a site in the current study.
@@ -116,8 +116,8 @@ impl Rig {
         } else {
             holder
         };
-        let report_seeds = key(site).sign(self.release_of(Secret::ReportSeed, holder, |_| {}).body);
-        Confirm { confirmation: key(site).sign(confirmation), report_seeds }
+        let report_seeds = self.key(site).sign(self.release_of(Secret::ReportSeed, holder, |_| {}).body);
+        Confirm { confirmation: self.key(site).sign(confirmation), report_seeds }
     }
 
     /// Of the self seeds.
@@ -156,7 +156,7 @@ impl Rig {
             shares: shares.collect(),
         };
         edit(&mut release);
-        key(site).sign(release)
+        self.key(site).sign(release)
     }
 
     pub fn withdrawal(&self) -> SiteMessage {

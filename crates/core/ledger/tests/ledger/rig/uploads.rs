@@ -12,7 +12,7 @@ use wardround_protocol::{Placement, Upload, UploadFormat, UploadProof};
 use wardround_secagg::{Masks, RingIndex};
 use wardround_words::Words;
 
-use super::{Rig, key, name};
+use super::{Rig, name};
 
 /// A site's integers, for all the rows that it commits to.
 pub type Integers = Vec<i64>;
@@ -69,7 +69,7 @@ impl Rig {
     pub fn trailer(&self, site: usize, proven: Proven) -> Vec<u8> {
         let (own, upload) = (self.placement(site).own, self.upload(site, |_| {}));
         let obligation = self.format().obligation(&upload.body, own.ring_index, &own.member.dealing.body);
-        obligation.sign(proven, &key(site)).to_bytes().to_vec()
+        obligation.sign(proven, &self.key(site)).to_bytes().to_vec()
     }
 
     pub fn verify(&self, site: usize, trailer: &[u8]) -> Result<ProvenUpload, BadTrailer> {
@@ -117,7 +117,7 @@ impl Rig {
             commitments,
             proof,
         };
-        codec::decode(&codec::encode(&(&upload, key(signer).sign(body)))).unwrap()
+        codec::decode(&codec::encode(&(&upload, self.key(signer).sign(body)))).unwrap()
     }
 
     fn masks(&self, site: usize) -> Masks {

@@ -1,0 +1,125 @@
+//! Sites are not cut into other teams where a study has lost sight of their first ones: after a restore from an older backup,
+//! and in a study that continues another without them.
+
+use wardround_fixtures::CurrentStudy;
+use wardround_identity::Digest;
+use wardround_ledger::{Backup, Command, Decision, Outcome, Rejection};
+use wardround_protocol::{Charter, Event, Exposed, TeamCause};
+
+use crate::restores::{restore, waive};
+use crate::rig::*;
+
+const NINE: [u32; 9] = [900, 800, 700, 600, 500, 400, 300, 200, 100];
+const OTHERWISE: [u32; 9] = [900, 800, 100, 700, 600, 200, 500, 400, 300];
+
+/// The sites that wait because of the restore, and whether that holds the study.
+fn waiting(rig: &Rig) -> Option<(Vec<usize>, bool)> {
+    let status =
+        rig.ledger.study().unwrap().team_status(rig.ledger.roster(), rig.now, |_| true, &[Some(100); 9]);
+    let note = status?.notes.into_iter().find(|note| note.cause == TeamCause::Restored)?;
+    Some((note.sites.iter().map(number).collect(), note.holds_study))
+}
+
+fn exposed(rig: &Rig) -> Vec<usize> {
+    let of_line = |event: &Event| match event {
+        Event::Revised { exposed, .. } => Some(exposed.iter().map(number).collect()),
+        _ => None,
+    };
+    rig.events.iter().rev().find_map(of_line).unwrap()
+}
+
+/// Restores the backup that is taken now, once these weights have formed teams.
+pub fn lose_teams(rig: &mut Rig, weights: &[u32]) {
+    let backup = Backup::of(&rig.ledger);
+    rig.order(Decision::FormTeams(weighing(weights)));
+    restore(rig, &backup);
+    waive(rig);
+}
+
+/// Saves a version with the first sites, and starts a study from it that lists so many sites.
+fn continue_with(rig: &mut Rig, counted: usize, listed: usize) {
+    rig.order(Decision::Invite((0..counted).map(name).collect()));
+    rig.update /= 2.0;
+    rig.send_keys(0..counted).send_deals(0..counted).seal_with(0..counted);
+    assert!(matches!(rig.conclude(), Decision::Save(_)));
+    rig.steer(wardround_protocol::Steering::Stop);
+    let (earlier, mut start) = (rig.ledger.study().unwrap(), rig.start_study(&[0, 1]));
+    let first_model: Digest = earlier.newest().hash;
+    let mut terms = Charter {
+        name: format!("after-{}", earlier.name()).parse().unwrap(),
+        first_model,
+        ..earlier.charter.body.clone()
+    };
+    terms.members.sites = Some((0..listed).map(name).collect());
+    let Command::StartStudy { charter, settings, .. } = &mut start else { unreachable!() };
+    (*charter, settings.invite) = (root().sign(terms), listed as u32);
+    assert_eq!(rig.apply(start), Outcome::Done);
+}
+
+#[test]
+fn a_study_whose_backup_has_no_teams_forms_none_until_all_its_sites_have_approved() {
+    let mut rig = study_with_teams(9, 3, |_| {});
+    lose_teams(&mut rig, &NINE);
+    assert_eq!(rig.decide(Decision::FormTeams(weighing(&OTHERWISE))), Outcome::NoOp);
+    assert_eq!(waiting(&rig), Some((Vec::from_iter(0..9), true)));
+
+    let revision = rig.revision(|_, revision| revision.renews_teams = true);
+    rig.propose(&revision);
+    (0..8).for_each(|site| _ = rig.approve(&revision, site, OTHERWISE[site]));
+    assert_eq!(rig.revision_in_force(), 0);
+    rig.approve(&revision, 8, OTHERWISE[8]);
+    rig.order(Decision::FormTeams(weighing(&OTHERWISE)));
+    assert_eq!((exposed(&rig), waiting(&rig)), (Vec::from_iter(0..9), None));
+}
+
+#[test]
+fn the_teams_of_the_backup_go_on_and_only_the_latecomers_wait() {
+    let mut rig = study_with_teams(9, 3, |_| {});
+    rig.order(Decision::FormTeams(weighing(&NINE[..3])));
+    lose_teams(&mut rig, &NINE);
+    assert_eq!(rig.decide(Decision::FormTeams(weighing(&OTHERWISE))), Outcome::NoOp);
+    assert_eq!(waiting(&rig), Some((Vec::from_iter(3..9), false)));
+    assert_eq!(Leader::new(0..9).next(&rig).1, Decision::Invite(names(&[0, 1, 2])));
+
+    // A sum with two of a lost team would show the third.
+    let outcome = rig.revise(&NINE, |_, revision| {
+        (revision.renews_teams, revision.exposes) =
+            (true, Exposed::Sites(names(&[3, 4]).into_iter().collect()));
+    });
+    assert!(matches!(outcome, Outcome::Rejected(Rejection::UnsafeRevision(why)) if why.contains("site-05")));
+}
+
+#[test]
+fn a_study_that_needs_all_its_sites_forms_its_one_team_again_by_itself_and_waits_for_each() {
+    let mut rig = study_with_teams(5, 5, |_| {});
+    lose_teams(&mut rig, &NINE[..5]);
+    assert_eq!(rig.decide(Decision::FormTeams(weighing(&NINE[..4]))), Outcome::NoOp);
+    rig.order(Decision::FormTeams(weighing(&NINE[..5])));
+}
+
+#[test]
+fn a_team_that_one_study_does_without_is_the_same_in_the_next() {
+    let mut rig = in_teams(&NINE, 3);
+    continue_with(&mut rig, 9, 3);
+    rig.order(Decision::FormTeams(weighing(&NINE)));
+    continue_with(&mut rig, 3, 9);
+    rig.order(Decision::FormTeams(weighing(&OTHERWISE)));
+    assert_eq!(rig.teams(), [[0, 1, 2], [3, 4, 5], [6, 7, 8]]);
+    assert_eq!(flaw_in_the_log(&mut rig), None);
+}
+
+#[test]
+fn a_revision_that_brings_some_of_that_team_back_must_name_it_whole() {
+    let mut rig = in_teams(&NINE, 3);
+    continue_with(&mut rig, 9, 3);
+    rig.order(Decision::FormTeams(weighing(&NINE)));
+    let mut add_two = |named: &[usize]| {
+        rig.revise(&NINE, |charter, revision| {
+            charter.members.sites = Some((0..5).map(name).collect());
+            revision.exposes = Exposed::Sites(names(named).into_iter().collect());
+        })
+    };
+    assert!(matches!(add_two(&[3, 4]), Outcome::Rejected(Rejection::UnsafeRevision(_))));
+    assert_eq!(add_two(&[3, 4, 5]), Outcome::Done);
+    assert_eq!((exposed(&rig), flaw_in_the_log(&mut rig)), (vec![3, 4, 5], None));
+}

@@ -1,0 +1,27 @@
+# Solving all opened sums
+
+The promise is that no combination of the sums which a study opens separates a site from its team, unless a revision has named it. The tests of [teams](teams.md) check each seal against the teams that the ledger has at that moment.
+They cannot see a ledger that has forgotten its teams, and the other seeded histories make their checker forget with it at a restore. So the ledger's `solving` tests, by someone who did not write the rule, keep every sum of every cluster and study.
+
+## What is checked
+
+Each sum is a row of the weights in its `accepted` lines, with zero for an idle site. Each update is taken to be the same in all sums, which is the worst case. A site is safe exactly if its column is proportional to those of its first mates, which integers decide.
+They must be three without the shown sites, three of them must move, and they must not be lopsided. Elimination in big integers then names the updates that can be solved for outright. Elimination alone would miss a pair, and a mate that takes its own part off.
+A site counts as named only if a `revised` line exposes it, the root's signature names it, and it has approved or is gone.
+
+Two cases are left out. A site that has always been idle and then moves is shown, as [the manual says](../docs/teams.md#what-teams-do-not-hide). The other is [an open bug](bug-restore-forgets-weights.md), which 14 of 3,000 histories reached before it was left out.
+The histories play the real ledger and the real review of size reports, with a leader that is often careless. They have no proofs, inquests, agents or clipped sites. `test_team_traps.py` tries the main cases on real processes.
+
+## What it found
+
+| Leak | How it was found | The fix |
+|---|---|---|
+| A cluster that was restored from a backup older than a team cut those sites anew. | 2 of the first 60 histories leaked, one of them in this way. | Sites without a team wait for a revision that names them all. |
+| A study that continued another dropped the teams that it did not list. A third study, or a revision, then cut them anew. | 1 of 900 | The study remembers those teams. |
+| A revision, a continuing study or a restore forgot that a site had moved. It could then rest, and two sums differed by its update. | 2 of 900 | They keep that record, and a restore assumes that any site may have moved. |
+| A revision changed the sites of a census without the comparison with other censuses. | By reading the deleted tests | The comparison is made for revisions too. |
+
+By reading, one of two resting sites could also move in an opened sum and then rest again, since the nodes knew only the count. Such a sum now stays closed until the idle sites have said who they are.
+
+For the restore, the root could have restated the teams in its waiver. But the log that has them is what was lost. Sites could remember their mates, but a state folder can be lost too, and a site that refuses gives `status` nothing to name.
+Waiting needs no knowledge. It costs an approval by the sites that have no team, and the backup's teams go on meanwhile.
