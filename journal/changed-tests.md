@@ -1834,6 +1834,7 @@ The liar in `test_one_sites_false_loss_does_not_end_the_study`, and in the expec
 | `test_open_copies.py` | The case in which a study with named sums does without a site before its first version is gone, and a site that holds its only tensor back may withdraw as `idle` | Such a study is now one team. The site must still be the only one that is named. |
 | `test_a_step_is_not_repeated_without_two_shown_sites_and_one_other` | It expected the gate to refuse going back | It now demands that the study then waits, and invites no round. |
 | The simulation's checks of closing, of verdicts and of uploads that are sent again | They excuse a site whose mate has had trouble or has withdrawn | A site without mates is judged as before. |
+| The rare paths that the first 300 seeds must reach | `refused: LeftOut` moved to the list of the seeds with teams | The retry rule led there, and teams do now. Ten of their first 24 seeds reach it. |
 | The simulation's revocations | With teams, only if the other teams are a quorum | Its operator signs no revision for a leaver. |
 | The survey of fields in `binding` | It has a study with teams | **No recording has a resting or a former site,** so those two fields rest on the invitation's digest. |
 | The tests of `plan`'s forecast | They pass `--changing-sites` | A further test has the default. |

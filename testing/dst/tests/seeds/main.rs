@@ -87,7 +87,6 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
         "refused: Forbidden",
         "refused: HashMismatch",
         "refused: Late",
-        "refused: LeftOut",
         "refused: Malformed",
         "refused: MembershipEnded",
         "refused: NotEnrolled",
