@@ -8,6 +8,6 @@
 
 **The fix.** The sets must be the same with their exempt sites.
 
-**The test.** `an_idle_site_that_leaves_under_a_waiver_does_not_excuse_another_that_stops_moving` in [`gate.rs`](../crates/core/ledger/tests/ledger/gate.rs).
+**The test.** `an_idle_site_that_leaves_under_a_waiver_does_not_excuse_another_that_stops_moving` in `gate.rs` (`crates/core/ledger/tests/ledger/gate.rs` at `0ce5907`).
 
 **The cost.** If a lost sum had an idle site and one of its sites is gone, a small study needs a waiver for all of them.

@@ -8,4 +8,4 @@
 
 **The fix.** Such an abort shows how many sites were idle at least. The leader now expects that many, and looks for a set that could be opened without them. If there is none, `status` names the waiver. It costs nothing.
 
-**The test.** `status_names_the_waiver_if_an_idle_site_keeps_every_retry_from_reaching_the_gate` in [`gate.rs`](../crates/core/ledger/tests/ledger/gate.rs).
+**The test.** `status_names_the_waiver_if_an_idle_site_keeps_every_retry_from_reaching_the_gate` in `gate.rs` (`crates/core/ledger/tests/ledger/gate.rs` at `0ce5907`).

@@ -8,6 +8,6 @@
 
 **The fix.** After going back to the first model, the set to keep is that of the first step. The study waits for `--same-sites`, as it does at any other version. `audit verify` checks the same.
 
-**The test.** `with_named_sums_the_first_step_is_repeated_only_by_its_own_sites` in [`gate.rs`](../crates/core/ledger/tests/ledger/gate.rs).
+**The test.** `with_named_sums_the_first_step_is_repeated_only_by_its_own_sites` in `gate.rs` (`crates/core/ledger/tests/ledger/gate.rs` at `0ce5907`).
 
 **The cost.** One more case needs that waiver. A study of 0.4.0 that has dropped sites keeps its smaller set until a waiver names them.

@@ -9,7 +9,7 @@ In a later run of four sites, two nodes' anonymous memory rose by about 3 kB a v
 
 | What | Bytes | Why it is kept |
 |---|---|---|
-| Each step's entry in [the record of opened sums](../crates/core/ledger/src/disclosure/opened_sums/mod.rs) | 819,200 | After a restore, the retry rule needs every sum that was ever opened |
+| Each step's entry in [the record of opened sums](../crates/core/ledger/src/disclosure/opened_sums.rs) | 819,200 | After a restore, the retry rule needs every sum that was ever opened |
 | The sets of sites in those entries | 340,992 | The same |
 | A growing buffer, which we take for the ledger's snapshot | 265,398 | Raft sends it to a replica that lags |
 | A tree, which we take for the names of the model files | 176,592 | Nodes compare them to find a missing copy |

@@ -6,7 +6,7 @@
 
 **The cause.** A folder without a log counted as new, and a backup has a folder `models` with files named by their hashes, just as a node has.
 
-**The fix.** [`data_folder.rs`](../crates/apps/coordinator/src/upkeep/data_folder.rs) looks at the folder before it is opened. A backup is always refused. A folder that has never been a node's is refused if it holds anything that a node does not write, which covers an archive, a kit, a site's state and somebody's own `models`. An agent likewise refuses a backup or a node's folder as `--state`.
+**The fix.** [`data_folder.rs`](../crates/apps/coordinator/src/startup/data_folder.rs) looks at the folder before it is opened. A backup is always refused. A folder that has never been a node's is refused if it holds anything that a node does not write, which covers an archive, a kit, a site's state and somebody's own `models`. An agent likewise refuses a backup or a node's folder as `--state`.
 Refusing only a file named `ledger` would have missed all those others. A folder that is already a node's may hold other files, as before.
 
 **The cost.** A new node no longer starts in a folder that holds a stray file. The error names the file.

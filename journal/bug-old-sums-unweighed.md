@@ -12,6 +12,6 @@ Nothing hides a tensor that may have been cut. A sum that was opened and not sav
 
 **What we did not take.** The audit log has the old weights, but the ledger cannot read it while it applies an entry. The counts of idle sites are nowhere.
 
-**The tests.** The last two in [`gate.rs`](../crates/core/ledger/tests/ledger/gate.rs). They use a ledger of format 8, and none has a tensor that 0.3.0 really cut. The reports' scripts do, and now stop because the study may not go on.
+**The tests.** The last two in `gate.rs` (`crates/core/ledger/tests/ledger/gate.rs` at `0ce5907`). They use a ledger of format 8, and none has a tensor that 0.3.0 really cut. The reports' scripts do, and now stop because the study may not go on.
 
 **The cost.** Going back to a version from before the upgrade needs the waiver that names the sites, even if nothing has changed.

@@ -23,7 +23,7 @@ It now notes a trainer that has heeded the time, and has used at least half of i
 To note every slow Flower client would make honest studies wait, and let three of them seem to hide a fourth. So the time is [a subclass of `float`](../python/wardround/_clock.py) that notices arithmetic and comparisons. A comparison that finds enough time does not count. Code that takes only an exact `float`, such as `yaml.safe_dump`, needs `float(...)` around it.
 [`test_cut_short.py`](../python/tests/test_cut_short.py) tests this on a clock that the script moves.
 
-**The tests** of the gate are in [`other_training.rs`](../crates/core/ledger/tests/ledger/other_training.rs), and in [`test_going_back.py`](../python/tests/test_going_back.py) on real processes.
+**The tests** of the gate are in `other_training.rs` (`crates/core/ledger/tests/ledger/other_training.rs` at `0ce5907`), and in [`test_going_back.py`](../python/tests/test_going_back.py) on real processes.
 
 **The cost.** One small entry for each site that is cut short in a round. A small study with one or two such sites needs a waiver for them to repeat a step, or to retry a sum that was opened and lost.
 

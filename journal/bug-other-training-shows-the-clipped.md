@@ -11,7 +11,7 @@ It took no amendment if the trainer's rate followed `task.step`. After a rejecte
 
 **What we did not take.** A repeated step could be given the settings and the `task.step` of the first time. But other settings are the usual reason for going back, and a trainer's code may have changed too.
 
-**The tests** are in [`other_training.rs`](../crates/core/ledger/tests/ledger/other_training.rs), on 3, 5 and 12 unequal sites, and in the verifier's [`terms.rs`](../crates/io/audit/tests/verify/terms.rs).
+**The tests** are in `other_training.rs` (`crates/core/ledger/tests/ledger/other_training.rs` at `0ce5907`), on 3, 5 and 12 unequal sites, and in the verifier's `terms.rs` (`crates/io/audit/tests/verify/terms.rs` at `0ce5907`).
 
 **The cost.** A study with too few sites to spare needs a waiver with names to repeat such a step. By default that is only a step with an outlier. Under `clip_norm = "median"` or a number it is every step, unless the size reports show that both sums clipped nobody, or that both clipped everybody.
 A retry still takes the trainers' code to be unchanged, [as it does their records](bug-retry-shows-records.md). Without clipping, a site that alone ignores a changed setting stands out in the same way.

@@ -7,7 +7,7 @@ It then waited at the gate for ever, and logged "the address of node 5 is not kn
 If it crashes in between, its next start has shut out every node that its kit lists, and so has nobody to ask. Its own log has the addresses, but is not applied before the gate.
 We read this from the code and from the node's last state. A script that sets up that state stalled in the same way, in 24 seeds of 24.
 
-**The fix.** Each [mark](../crates/apps/coordinator/src/peers/removed.rs) now holds the addresses that the cluster had at that removal, so no crash can separate the two. A starting node looks there for a voter that it must hear, if its kit lacks it and no peer answers.
+**The fix.** Each [mark](../crates/apps/coordinator/src/startup/removed.rs) now holds the addresses that the cluster had at that removal, so no crash can separate the two. A starting node looks there for a voter that it must hear, if its kit lacks it and no peer answers.
 They do not go into the kit, because a node that replays an old log would then overwrite a newer list. If a newcomer has moved since and no other node answers, copy `cluster.toml` from a present replica's kit.
 
 **The test.** `a_replica_whose_peers_were_all_replaced_while_it_caught_up_starts_again` in [`scripted.rs`](../testing/dst/tests/seeds/scripted.rs), which failed without the fix.

@@ -8,6 +8,6 @@
 
 **The fix.** A study that was signed before the restore waits for the waiver with `--after-backup`, as the backup's own studies do. `audit verify` checks that, and `study sign-waiver` says what the waiver risks.
 
-**The test.** `a_study_that_is_started_again_after_a_backup_is_restored_waits_for_the_roots_waiver` in [`gate.rs`](../crates/core/ledger/tests/ledger/gate.rs).
+**The test.** `a_study_that_is_started_again_after_a_backup_is_restored_waits_for_the_roots_waiver` in `gate.rs` (`crates/core/ledger/tests/ledger/gate.rs` at `0ce5907`).
 
 **The cost.** The cluster cannot know whether such a study ever ran. So one that never did waits too, and so does each later run of a series that was signed before the restore.

@@ -8,6 +8,6 @@
 
 **The fix.** It asks about every undone step that the study has rounds left to repeat. A step of zeros no longer needs a waiver, unless the study blurs.
 
-**The test.** `the_root_learns_before_going_back_that_a_later_step_will_need_a_waiver_with_names` in [`other_training.rs`](../crates/core/ledger/tests/ledger/other_training.rs).
+**The test.** `the_root_learns_before_going_back_that_a_later_step_will_need_a_waiver_with_names` in `other_training.rs` (`crates/core/ledger/tests/ledger/other_training.rs` at `0ce5907`).
 
 **The cost.** The waiver is signed for the whole way back, so it also covers the earlier steps that would not need it. The check stops after 1,000 different steps among twelve sites, or 30 among 400. It cannot foresee what the sites will do in the second pass.

@@ -15,4 +15,4 @@ In 3,000 new steps of that kind, the waits fell from 882 to 878. Ten thousand ra
 **Why no search can be both quick and complete.** After a sum with an idle site, the sites that are left out must hide the heaviest in the difference, and those that are kept must hide it in the sum. Let the heaviest weigh just under 4.5 times what the others can hide with.
 A set is then allowed only if it splits their weights into two equal halves. That is the partition problem, which is NP-complete. It takes weights that are chosen for the purpose.
 
-**The tests.** In [`retry.rs`](../crates/core/secagg/tests/retry.rs), `the_search_finds_a_set_that_lacks_five_of_the_heaviest_among_many_very_unequal_sites` has one of the six cases, and now passes. The ignored test after it counts the misses. The last test has such a partition, and is expected to fail.
+**The tests.** In `retry.rs` (`crates/core/secagg/tests/retry.rs` at `0ce5907`), `the_search_finds_a_set_that_lacks_five_of_the_heaviest_among_many_very_unequal_sites` has one of the six cases, and now passes. The ignored test after it counts the misses. The last test has such a partition, and is expected to fail.

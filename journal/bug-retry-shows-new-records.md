@@ -10,7 +10,7 @@ The retry must then differ from them in three sites. A study with too few for th
 
 A change that leaves the weight as it was [is still open](bug-retry-shows-records.md).
 
-**The tests.** [The ledger's `changed_weights.rs`](../crates/core/ledger/tests/ledger/changed_weights.rs).
+**The tests.** The ledger's `changed_weights.rs` (`crates/core/ledger/tests/ledger/changed_weights.rs` at `0ce5907`).
 
 **The cost.** A study with fewer than three sites to spare waits for the root if a site's number of samples changes between an aborted sum and its retry.
 

@@ -8,7 +8,7 @@
 
 **The fix.** The trust ends whenever the study leaves a model, by a new version or by going back. `audit verify` keeps the same record.
 
-**The tests.** `a_lost_sum_that_the_study_comes_back_to_is_not_taken_to_have_the_same_idle_sites` in [`gate.rs`](../crates/core/ledger/tests/ledger/gate.rs). The histories now always play that seed.
+**The tests.** `a_lost_sum_that_the_study_comes_back_to_is_not_taken_to_have_the_same_idle_sites` in `gate.rs` (`crates/core/ledger/tests/ledger/gate.rs` at `0ce5907`). The histories now always play that seed.
 
 **The cost.** Such a step needs the same waiver as a saved one, if a site was idle or may have been clipped.
 

@@ -10,6 +10,6 @@
 
 **The first fix** opened a sum of zeros only if the earlier ones on its model were zero too, and the other way round. A rate that warms up from zero by `task.step` then [needed a waiver for all sites](bug-restore-warns-too-late.md) after going back. It also stopped SCAFFOLD, until studies that keep their sites were exempt.
 
-**The test.** `steps_of_zeros_on_either_pass_need_no_waiver_with_names_and_leave_every_site_protected` in [`gate.rs`](../crates/core/ledger/tests/ledger/gate.rs), on 3, 5 and 12 unequal sites.
+**The test.** `steps_of_zeros_on_either_pass_need_no_waiver_with_names_and_leave_every_site_protected` in `gate.rs` (`crates/core/ledger/tests/ledger/gate.rs` at `0ce5907`), on 3, 5 and 12 unequal sites.
 
 **The cost.** Sites key their blur and their rounding by their own count, which has every step. So a study with `blur` keeps the first fix and its wait. In other studies, the repeated steps after such a step draw their rounding anew, as any later version does.

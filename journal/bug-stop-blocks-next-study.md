@@ -10,7 +10,7 @@ But those three sites withdrew from every round as `same_model`, so the study ne
 **What failed.** A site asked the cluster, and struck the model from its record if that knew of no opened sum. A second form believed only a cluster that was older than the study's charter.
 Independent reviews [got a site's exact update from both](bug-restored-cluster-frees-a-model.md). A cluster that has lost the end of its log cannot know what it has forgotten.
 
-**The fix** adds the site's own knowledge. No sum opens unless `t` holders release shares for it. So [an agent](../crates/apps/site/src/agent/training/unopened.rs) frees the model at the study's end only if the cluster knows of no sum on it, the site was a holder in every round on it, and it was never asked for those shares.
+**The fix** adds the site's own knowledge. No sum opens unless `t` holders release shares for it. So an agent (`crates/apps/site/src/agent/training/unopened.rs` at `0ce5907`) frees the model at the study's end only if the cluster knows of no sum on it, the site was a holder in every round on it, and it was never asked for those shares.
 
 Suppose that the cluster has forgotten a sum. Of its sites, at most the `h - t` spare holders and those without a seat can be unaware of it. All others go on refusing, and so are in the difference with any later sum. The agent checks in each round that their weights would not be lopsided, even if they were the heaviest site and the lightest ones.
 It once only counted the sites of the difference, which [leaked](bug-unaware-sites-free-a-model.md).

@@ -13,6 +13,6 @@
 **The fix.** [One gate](one-gate.md) judges every combination by each sum's own weights and its count of idle sites. `status` says which of those stands in the way, and `study sign-waiver` prints what the waiver gives up.
 `audit verify` asks the same rule, and now also refuses a repeated set whose weights have changed. The promise checker has a rule of its own for two and three sums.
 
-**The tests.** [`gate.rs`](../crates/core/ledger/tests/ledger/gate.rs), [`histories`](../crates/core/ledger/tests/ledger/histories/mod.rs) and the verifier's [`terms.rs`](../crates/io/audit/tests/verify/terms.rs). The reports' three scripts now stop because the study waits, or because `study restore` refuses and names the sites.
+**The tests.** `gate.rs` (`crates/core/ledger/tests/ledger/gate.rs` at `0ce5907`), [`histories`](../crates/core/ledger/tests/ledger/histories/mod.rs) and the verifier's `terms.rs` (`crates/io/audit/tests/verify/terms.rs` at `0ce5907`). The reports' three scripts now stop because the study waits, or because `study restore` refuses and names the sites.
 
 **The cost.** Such a study waits for a waiver that names the changed site, or all sites if one was idle, unless it has enough sites to spare. [The numbers](one-gate.md#what-it-costs) are with the design.

@@ -40,6 +40,6 @@ All were within the promise but [float64 steps that float32 cannot hold](bug-ste
 
 **The cost.**
 
-- A study with such a tensor repeats a round whose sum was opened, usually its first, so [the retry rule](../docs/protocol.md#the-retry-rule) applies to the repeat.
+- A study with such a tensor repeats a round whose sum was opened, usually its first, so the retry rule (`docs/protocol.md` at `0ce5907`) applies to the repeat.
 - That tensor takes more words: one more for the bias, and about five more for a tensor that holds a zero and whose step was rounded away altogether. A hostile trainer can cause that in any such tensor that is idle. From the second refusal on, every tensor that is not packed and holds a zero takes as many for a while, and most others take one more. A lying coordinator can ask for thirteen words for every value.
 - Each upload has one more word for each tensor, and the calibration has a new stored form. Both need format 7. Until `cluster finish-upgrade`, a cluster that was upgraded keeps the old rule.

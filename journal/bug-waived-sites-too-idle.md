@@ -8,4 +8,4 @@
 
 **The fix.** It allows for them whenever the rule applies, so `status` asks for a waiver that names the newcomer.
 
-**The test.** `status_names_the_newcomer_that_a_retry_needs_once_too_few_of_the_waived_sites_move` in [`gate.rs`](../crates/core/ledger/tests/ledger/gate.rs). The fix has no cost.
+**The test.** `status_names_the_newcomer_that_a_retry_needs_once_too_few_of_the_waived_sites_move` in `gate.rs` (`crates/core/ledger/tests/ledger/gate.rs` at `0ce5907`). The fix has no cost.

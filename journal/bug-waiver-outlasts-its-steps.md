@@ -8,6 +8,6 @@
 
 **The fix.** The waiver ends before a model that was only scored, in the ledger and in `audit verify`. It still covers a step whose sum was opened and not saved, and the command now says so.
 
-**The test.** `a_waiver_for_the_way_back_ends_before_a_model_that_was_only_scored` in [`gate.rs`](../crates/core/ledger/tests/ledger/gate.rs).
+**The test.** `a_waiver_for_the_way_back_ends_before_a_model_that_was_only_scored` in `gate.rs` (`crates/core/ledger/tests/ledger/gate.rs` at `0ce5907`).
 
 **The cost.** If a site of the scoring round has left for good, a small study needs another waiver at that model.

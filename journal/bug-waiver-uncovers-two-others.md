@@ -11,6 +11,6 @@ The same mistake took only three sites. A waiver for one that the time box had c
 **The fix.** If a site's term may have changed between two sums, and too little hides that change, the gate takes its update for known. It refuses a sum if some protected site is then no longer hidden, in the new sum or in the earlier ones. That also holds after the waiver has ended.
 `status` then asks for a waiver that names more sites. The seal and `audit verify` know less about changed terms than the gate, and could refuse a sum that it allows, so they leave this check out.
 
-**The tests** are `nor_does_one_in_which_waived_sites_repeat_their_sum_under_another_rate` in [`histories`](../crates/core/ledger/tests/ledger/histories/mod.rs), and the last two in [`other_training.rs`](../crates/core/ledger/tests/ledger/other_training.rs).
+**The tests** are `nor_does_one_in_which_waived_sites_repeat_their_sum_under_another_rate` in [`histories`](../crates/core/ledger/tests/ledger/histories/mod.rs), and the last two in `other_training.rs` (`crates/core/ledger/tests/ledger/other_training.rs` at `0ce5907`).
 
 **The cost.** Some waivers must name more sites, and among three they must name all. [The gate's entry](one-gate.md#after-the-last-fix) has the measurement. A verdict on changed terms takes up to five more searches.

@@ -421,7 +421,7 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 
 - **Found by** seed 65 of a build that was never committed, as `RetryRule`. Five sites were opened. The deadline exempted a revoked one, and the other four were opened. A wrong clock restarted the deadline,
   which ends exemptions, and the same four were opened again.
-- **Cause.** The check was wrong, not the system. [The rule](../docs/protocol.md#the-retry-rule) always allows an opened set again, since it reveals nothing new. With nobody exempt, the check
+- **Cause.** The check was wrong, not the system. The rule (`docs/protocol.md` at `0ce5907`) always allows an opened set again, since it reveals nothing new. With nobody exempt, the check
   assumed that the earlier sets isolate nobody, which is untrue once an exemption has ended.
 - **Fix.** It always asks what the newest set adds, as the promise checker does. Test: `a_site_that_was_isolated_while_exempt_excuses_no_other`. The seed was not replayed with the new check.
 - An independent check [accepted the change](changed-tests.md#an-exemption-that-has-ended).

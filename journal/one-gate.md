@@ -5,7 +5,7 @@
 The retry rule compared sets of sites. But a site's term also depends on its weight, its clipping, its blur and whether it moved. The clipping was kept alike only by copying a value ahead, in four places.
 
 **The design.** For each opened sum the ledger keeps its weights, its cap, its clipping and its count of idle sites. `OpenedSums::admit` compares a new sum with that record at the entry that would open it, on every replica, and aborts the round if it must.
-The scheduler, `status` and `audit verify` build the same `Rule` through `OpenedTerms::weigh`. [The protocol](../docs/protocol.md#sums-of-updates) has the rules.
+The scheduler, `status` and `audit verify` build the same `Rule` through `OpenedTerms::weigh`. The protocol (`docs/protocol.md` at `0ce5907`) has the rules.
 
 ## Which combinations are checked
 
