@@ -76,6 +76,7 @@ def test_it_follows_a_study_through_the_death_of_the_leader_and_of_the_majority(
             ["dice", "0.625", re.compile(r"version \d+, 3 of 3 sites")]
         )
         expect(page.locator("#credentials")).to_contain_text("365 days")
+        expect(page.locator("#teams td")).to_have_text("site-0 33%, site-1 33%, site-2 33%")
 
         dead = cluster.kill_leader()
         expect(page.locator("#concerns")).to_contain_text(f"Down or cut off: node {dead}.")

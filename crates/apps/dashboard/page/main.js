@@ -4,11 +4,11 @@ import { AuditLog } from "./audit.js";
 import { byId, fill, html } from "./dom.js";
 import { drawRound, drawSites } from "./round.js";
 import { drawCredentials, drawInquests, drawNodes, drawReasons } from "./standing.js";
-import { drawCurves, drawEncoding, drawFigures, drawMetrics, drawStudies, drawTimes, drawParticipation } from "./study.js";
+import { drawCurves, drawEncoding, drawFigures, drawMetrics, drawStudies, drawTeams, drawTimes, drawParticipation } from "./study.js";
 
 const INTERVAL_MS = 1000;
 const TIMEOUT_MS = 30_000;
-const PANELS = [drawStudies, drawFigures, drawRound, drawSites, drawCurves, drawMetrics, drawTimes, drawEncoding, drawParticipation, drawNodes, drawCredentials, drawInquests, drawReasons];
+const PANELS = [drawStudies, drawFigures, drawRound, drawSites, drawCurves, drawMetrics, drawTimes, drawEncoding, drawParticipation, drawTeams, drawNodes, drawCredentials, drawInquests, drawReasons];
 const SIGN_IN = { level: "neutral", title: "Sign in", doing: "Open the newest link that `wardround dashboard` printed. Each works once." };
 const STOPPED = { level: "critical", title: "Not connected", doing: "`wardround dashboard` does not answer, so what follows is old." };
 

@@ -171,6 +171,22 @@ export function drawParticipation({ sites }) {
   chart.caption("Sites, by the share of rounds counted").show("Sites by the share of their invitations in which they were counted");
 }
 
+/** Each team with its sites' shares of its weight, and who waits for whom. The filter for sites applies here too. */
+export function drawTeams({ status, team_notes }) {
+  byId("team-panel").hidden = !status.team_status;
+  if (!status.team_status) return;
+  const filter = byId("site-filter").value.trim();
+  const describe = (team) => {
+    const sites = Object.entries(team).toSorted((a, b) => b[1] - a[1] || byName(a[0], b[0]));
+    const all = sites.reduce((sum, [, weight]) => sum + weight, 0);
+    return sites.map(([name, weight]) => (weight ? `${name} ${Math.round((100 * weight) / all)}%` : `${name}, which only scores`)).join(", ");
+  };
+  const teams = status.team_status.teams.list.filter((team) => Object.keys(team).some((name) => name.includes(filter)));
+  const more = teams.length > MOST_ROWS ? [`There are ${count(teams.length - MOST_ROWS)} more teams. Search for a site to see its own.`] : [];
+  const rows = teams.slice(0, MOST_ROWS).map((team) => [describe(team)]);
+  fill("teams", table(["Each site's share of its team"], rows, "No such team has formed."), ...[...more, ...team_notes].map(note));
+}
+
 function drawCurve(id, names, { curve }) {
   const series = names.map((name) => curve.filter((point) => point[name] !== null).map((point) => [stepOf(point.version), point[name]]));
   const values = series.flat().map(([, value]) => value);

@@ -28,6 +28,8 @@ struct Cluster {
     sites: Vec<Site>,
     history: History,
     encoding: Encoding,
+    /// Who has no team or keeps its mates out, in the words of `wardround status`.
+    team_notes: Vec<String>,
 }
 
 /// What the encoding has done, in the words of `wardround status`.
@@ -74,6 +76,7 @@ pub fn of(dashboard: &Dashboard, Latest { look, trouble }: Latest) -> View {
         uploads: status.encoding.describe_uploads(),
     };
     let studies = look.studies.iter().map(Summary::of).collect();
-    let cluster = Cluster { now, studies, status, round, nodes, sites, history, encoding };
+    let team_notes = status.team_status.iter().flat_map(|it| &it.notes).map(ToString::to_string).collect();
+    let cluster = Cluster { now, studies, status, round, nodes, sites, history, encoding, team_notes };
     View { member, verdict, cluster: Some(cluster) }
 }
