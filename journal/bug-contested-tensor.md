@@ -2,7 +2,7 @@
 
 **This bug is open.**
 
-**How it shows.** [An independent attack](attacking-sides-and-aggregators.md) found it (K43). In a study with named sums, one of six sites submits a tensor with few distinct values, and nobody lies. The audit log then names that site, in a withdrawal as `few_values`. If the tensor holds counts, that can show that only this hospital has some kind of record.
+**How it shows.** [An independent attack](attacking-sides-and-aggregators.md) found it (K43). In a study with named sums, one of six sites submits a tensor with few distinct values, and nobody lies. The audit log then names that site, in a withdrawal as `few_values`, or as `idle` if that is the model's only tensor. If the tensor holds counts, that can show that only this hospital has some kind of record.
 
 **The cause.** A tensor that only a few sites hold back becomes [contested](bug-one-site-disagrees.md), and those sites must then withdraw. A withdrawal and its cause are public.
 

@@ -1863,3 +1863,11 @@ The attack in `test_subtracted_figures.py` now weighs the losses as the study do
 | Tests | Change | What replaces them |
 |---|---|---|
 | The checker's `kept.outlasts_minority`, and `without_a_failure_a_batch_may_be_voided_only_to_leave_one_of_its_sites_out_of_a_retry` | The excuse for the retry rule, which is gone, became one for [broken teams](parking.md) | Without a node's failure, a batch may be voided only if all its sites are left out with a site that has not delivered. **After one node's failure, one such site is enough.** |
+
+## Python tests that assumed the former defaults
+
+| Tests | Change | What replaces them |
+|---|---|---|
+| `test_sites_whose_samples_change_after_each_task_are_counted_with_the_new_weights` | It accepts `changing_sites`, since only teams of one follow their samples | Its checks are unchanged. A new test plays the same trainer in a team, and demands the first weights. |
+| The expected failure of [the contested tensor](bug-contested-tensor.md) | It counts a withdrawal as `idle` too | The bug is still there. In a team the site's cause is `idle`, and it is `few_values` again if the model has a second tensor. |
+| `test_the_quorum_is_lowered_for_a_site_that_is_gone` | Its study file keeps `changing_sites` while the quorum is all four sites | Its checks are unchanged. |

@@ -60,7 +60,8 @@ def test_a_study_that_blurs_goes_on_with_a_needed_site_whose_few_values_are_larg
 def test_the_audit_log_does_not_name_the_one_honest_site_whose_tensor_has_few_values(scripted):
     start(scripted, ONE_SENDS_SIGNS.replace("site == 0", "site == 0 and task.version"), [], 2)
     wait_for(lambda: scripted.audit("withdrew") or scripted.status()["version"] == 2, "the second version")
-    named = {line["site"] for line in scripted.audit("withdrew") if line["cause"] == "few_values"}
+    # In a team, a site that holds its only tensor back withdraws as idle.
+    named = {line["site"] for line in scripted.audit("withdrew") if line["cause"] in ("few_values", "idle")}
     promise(not named, f"it names {named}")
 
 

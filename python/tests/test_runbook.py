@@ -245,7 +245,7 @@ def test_a_round_whose_trainer_hangs_is_started_afresh(mishaps: Mishaps) -> None
 def test_the_quorum_is_lowered_for_a_site_that_is_gone(mishaps: Mishaps) -> None:
     section = Section(mishaps, "TooFewSites")
     mishaps.begin(FOUR, expected_training_s=20)
-    terms = {"rounds": 1000, "invite": 4, "expected_training_s": 20}
+    terms = {"rounds": 1000, "invite": 4, "expected_training_s": 20, "teams": False}
     mishaps.write_study(1000, quorum=4, **terms)
     mishaps.operate("study amend study.toml")
     mishaps.advance(1)
