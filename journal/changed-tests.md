@@ -1837,6 +1837,8 @@ The liar in `test_one_sites_false_loss_does_not_end_the_study`, and in the expec
 | The rare paths that the first 300 seeds must reach | `refused: LeftOut` moved to the list of the seeds with teams | The retry rule led there, and teams do now. Ten of their first 24 seeds reach it. |
 | The simulation's revocations | With teams, only if the other teams are a quorum | Its operator signs no revision for a leaver. |
 | The survey of fields in `binding` | It has a study with teams | **No recording has a resting or a former site,** so those two fields rest on the invitation's digest. |
+| The thief's tests in `alliance` | The poll that they send as the victim declares the weight that its agent would, and so does a forged dealing | No team forms without it, and another weight is malformed. They play the default, and their checks are unchanged. |
+| `a_study_outlives_every_certificate_a_revoked_site_and_its_leader` | It accepts `changing_sites` | Its checks are unchanged. With teams, only a revision puts a newcomer in a revoked site's place. |
 | The tests of `plan`'s forecast | They pass `--changing-sites` | A further test has the default. |
 The attack in `test_subtracted_figures.py` now weighs the losses as the study does, and its two studies accept `changing_sites`, since a team would wait for the site that leaves. Its expected failure still shows that site's loss.
 

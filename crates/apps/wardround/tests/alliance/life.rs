@@ -13,6 +13,9 @@ async fn a_study_outlives_every_certificate_a_revoked_site_and_its_leader() {
     for name in ["a", "b", "c", "d"] {
         cluster.enrol(name).await;
     }
+    // A newcomer takes the revoked site's place, which a study with teams allows only through a revision.
+    let terms = cluster.office.read("study.toml") + "accepted_risks = ['changing_sites']\n";
+    cluster.office.write("study.toml", terms);
     cluster.start_study().await;
     cluster.run("study pause --at-version 2 --kit operator").await;
     sites.extend(["a", "b", "c"].map(|name| run_site(&cluster, name)));

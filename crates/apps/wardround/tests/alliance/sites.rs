@@ -12,13 +12,14 @@ use wardround_trainer::Trainer;
 use crate::cluster::Cluster;
 
 pub const STEP: f32 = 0.125;
+pub const SAMPLES: u32 = 100;
 
 pub fn run_site(cluster: &Cluster, name: &str) -> JoinHandle<Result<(), Stopped>> {
     tokio::spawn(agent(cluster, name).run())
 }
 
 pub fn agent(cluster: &Cluster, name: &str) -> Agent<Steady> {
-    agent_with(cluster, name, Steady { samples: 100, step: STEP })
+    agent_with(cluster, name, Steady { samples: SAMPLES.into(), step: STEP })
 }
 
 /// The hospital approves the office's `charter.json` first.

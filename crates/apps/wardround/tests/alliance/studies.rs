@@ -16,6 +16,7 @@ use wardround_trainer::{Failure, Task, Trained, Trainer};
 
 use crate::cluster::Cluster;
 use crate::office::{GIVE_UP, PARAMETERS, eventually};
+use crate::sites::SAMPLES;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn studies_run_side_by_side_past_a_stalled_one_and_a_dead_leader_and_are_all_restored() {
@@ -253,7 +254,7 @@ pub struct Endless;
 
 impl Trainer for Endless {
     async fn samples(&mut self) -> Result<u64, Failure> {
-        Ok(100)
+        Ok(SAMPLES.into())
     }
 
     async fn train(&mut self, _: Task) -> Result<Trained, Failure> {
