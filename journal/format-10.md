@@ -22,12 +22,14 @@ Until the upgrade, the node's ledger is a stand-in that has the nodes, the roste
 We copied nine crates and the verifier, and deleted all that the compiler found unreachable from applying an entry, restoring a backup and judging a line. That left 22,000 lines with their comments, where the review had guessed 14,000.
 The ledger is 9,800 of them, the protocol 4,500, the verifier 2,200, the shares and the retry rule 2,100, and the proofs' verifier 1,600. The proofs cannot be left out, since every replica checks the evidence of a conviction again.
 
+Eleven files had not changed since 0.3.0, and are taken from its frozen crate, which leaves 21,200 lines.
+
 A first pass kept the whole of the server's step, because the compiler counted some public methods as used although nothing called them. They went once everything was private to the crate.
 
 **0.2.0 and 0.3.0 go through the frozen 0.5.0.** The plan was to import them straight into today's ledger. That would have needed two converters into every new field, and two hand-overs in the verifier, where old logs need the one from 0.3.0 to 0.4.0 anyway.
 With the chain, `migrate` makes the same seed as before, so a migration that 0.5.0 began can be finished. The price is that the frozen ledger keeps its own import, and that such a log has three lines for one upgrade.
 
-To check the copy, we recorded every log that the ledger's tests of 0.5.0 made, with the hash of its last snapshot. The repository keeps 410 of the 1,489, beside those of 0.4.0. Each is replayed, upgraded at two places, and verified across the upgrade.
+To check the copy, we recorded every log that the ledger's tests of 0.5.0 made, with the hash of its last snapshot. All 1,489 gave those hashes. The repository keeps 410 of them, beside those of 0.4.0. Each is replayed, upgraded at two places, and verified across the upgrade.
 
 ## What the upgrade ends
 
