@@ -142,13 +142,13 @@ fn a_pause_is_no_standstill_and_brings_no_suspended_site_back() {
 
 #[test]
 fn with_one_site_to_spare_the_study_goes_on_without_the_cheat() {
-    for (defence, rounds) in [(Defence::Bluff, 1), (Defence::Silence, 2)] {
+    for defence in [Defence::Bluff, Defence::Silence] {
         let mut alliance = Alliance::new(8, "invite = 8\nquorum = 7\ncolluders = 1");
         alliance.counts_all = true;
         alliance.save(1);
         alliance.plot = Plot::new([CHEAT], Garbage::Noise, defence);
         alliance.save(2);
-        assert_eq!(alliance.rounds_lost(), rounds);
+        assert_eq!(alliance.rounds_lost(), 1);
         assert_clean(&mut alliance);
     }
 }
