@@ -149,17 +149,21 @@ def test_approve_and_report_state_each_rule_of_the_policy(alliance):
             assert words in alliance.attempt(line, check=True).stdout
 
 
-def test_an_agent_refuses_an_approved_study_that_a_later_policy_forbids_and_sends_nothing(alliance):
+@pytest.mark.parametrize(("teams", "outcomes"), [(True, set()), (False, {"not_joined"})])
+def test_an_agent_refuses_an_approved_study_that_a_later_policy_forbids_and_sends_nothing(
+    alliance, teams, outcomes
+):
+    """It declares no weight, so with teams it is not even invited."""
     alliance.start_nodes()
     alliance.enrol()
-    alliance.start_study()
+    alliance.start_study(teams=teams)
     alliance.run("approve charter.json --kit a")
     set_policy(alliance, "a", "require_privacy = true")
     alliance.start_sites(sites=["b", "c"])
     assert "policy refuses the study: it has no differential privacy" in complaint(alliance, AGENT)
     account = alliance.run("report --kit a")["studies"]["test"]
     assert not any(account["bytes_sent"].values()) and not account["warnings"]
-    assert {round["outcome"] for round in account["rounds"].values()} == {"not_joined"}
+    assert {round["outcome"] for round in account["rounds"].values()} == outcomes
     assert {site["standing"] for site in alliance.operate("roster list")} == {"clear"}
 
 
