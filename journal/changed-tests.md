@@ -1873,4 +1873,5 @@ The attack in `test_subtracted_figures.py` now weighs the losses as the study do
 | `test_sites_whose_samples_change_after_each_task_are_counted_with_the_new_weights` | It accepts `changing_sites`, since only teams of one follow their samples | Its checks are unchanged. A new test plays the same trainer in a team, and demands the first weights. |
 | The expected failure of [the contested tensor](bug-contested-tensor.md) | It counts a withdrawal as `idle` too | The bug is still there. In a team the site's cause is `idle`, and it is `few_values` again if the model has a second tensor. |
 | `test_an_agent_refuses_an_approved_study_that_a_later_policy_forbids_and_sends_nothing` | It runs with teams and without | Without, its checks are unchanged. With teams the site must have no round at all, since it gets no team. |
+| `test_sites_that_submit_the_same_values_get_them_back_exactly_even_under_a_lowered_cap` | The root signs `max_samples = 7`, since the cap no longer moves | Its checks are unchanged, and its name ends in `with_capped_weights`. |
 | `test_the_quorum_is_lowered_for_a_site_that_is_gone` | Its study file keeps `changing_sites` while the quorum is all four sites | Its checks are unchanged. |

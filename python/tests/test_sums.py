@@ -77,7 +77,7 @@ def state(step):
 """
 
 
-def test_sites_that_submit_the_same_values_get_them_back_exactly_even_under_a_lowered_cap():
+def test_sites_that_submit_the_same_values_get_them_back_exactly_even_with_capped_weights():
     exec(STATE, scope := {"np": np})
     lines = f"""{STATE}
 assert all((task.weights[name] == it).all() for name, it in state(task.step).items())
@@ -90,6 +90,7 @@ task.submit(state(task.step + 1) | {{"trained": task.weights["trained"] + site *
         model=scope["state"](0) | {"trained": np.zeros(9)},
         sums=COUNT,
         rounds=3,
+        max_samples=7,
         max_abs_update={"default": 1000, "indices": 1000},
     )
     for name, expected in scope["state"](3).items():
