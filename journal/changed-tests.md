@@ -1827,7 +1827,7 @@ The liar in `test_one_sites_false_loss_does_not_end_the_study`, and in the expec
 
 | Tests | Change | Why it is as strict |
 |---|---|---|
-| The rigs of the ledger, the site machine and the verifier, `fixtures::define`, the simulation's seeds below 4,000,000,000, the scenarios with sites to spare, Python studies whose quorum is below `invite`, `frozen_node.rs`, the stalled study of `studies.rs`, and one of `test_trials.py` | Their charters accept `changing_sites` | They count whoever delivers, as they did. The `teams` tests of each suite, 120 further histories and 60 further seeds play the default. |
+| The rigs of the ledger, the site machine and the verifier, `fixtures::define`, the simulation's seeds below 4,000,000,000, the scenarios with sites to spare, Python studies whose quorum is below `invite`, `frozen_node.rs`, and one of `test_trials.py` | Their charters accept `changing_sites` | They count whoever delivers, as they did. The `teams` tests of each suite, 120 further histories and 60 further seeds play the default. |
 | `test_one_ordinary_dropout_does_not_give_another_hospital_that_sites_update`, an expected failure | Replaced by `test_teams.py` | It takes the best linear combination of all steps and the spy's own updates, in five scenes, and must fail with teams of one. |
 | `an_aborted_sum_is_not_opened_again_once_another_site_is_the_idle_one`, an expected failure | Moved to the ledger's `teams.rs`, under the default | It now passes, and demands that six attempts save nothing. |
 | `test_the_audit_log_does_not_show_which_sites_kept_still` | It accepts `changing_sites` | **With teams, an idle site withdraws under its name.** |

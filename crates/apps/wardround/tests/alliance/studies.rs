@@ -288,11 +288,11 @@ async fn start(cluster: &Cluster, study: &str) {
 
 /// Starts a study whose sites are online and never answer, and returns their polling tasks once it has invited them.
 async fn start_and_stall(cluster: &Cluster, name: &str) -> [JoinHandle<()>; 4] {
-    // These polls declare no weight, so no team would form.
-    sign(cluster, name, "accepted_risks = ['changing_sites']", &[]).await;
+    sign(cluster, name, "", &[]).await;
     start(cluster, name).await;
     let status = async || cluster.status(&format!("--study {name}")).await;
-    let poll = Poll { study: status().await.charter.unwrap(), hold_ms: 200, ..Poll::default() };
+    let study = status().await.charter.unwrap();
+    let poll = Poll { study, hold_ms: 200, weight: Some(100), ..Poll::default() };
     let polling = ["a", "b", "c", "d"].map(|site| {
         let client = Client::new(&cluster.office.kit(site));
         tokio::spawn(async move {
