@@ -41,7 +41,7 @@ def test_showing_the_terms_approves_nothing(alliance):
 def test_the_terms_explain_the_limits_on_an_update(alliance):
     alliance.admit("a")
     for limits, words in [
-        ({}, "Up to 1 update(s) that are far larger than the rest are scaled down"),
+        ({}, "Up to 1 update(s) that are over about 4 times as large as the rest are scaled down"),
         ({}, "up to 20000. None weighs more"),
         ({"max_abs_update": {"default": 0.5, "w*": 30}}, "by at most 0.5 in one round. Tensors with"),
         ({"max_abs_update": {"default": 0.5, "w*": 30}}, "own limits: w* by 30."),
