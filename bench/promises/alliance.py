@@ -33,10 +33,11 @@ def create(folder: Path, plan: Plan, program: str) -> None:
     for study in plan.studies:
         name, sites = study.name, [f"s{number}" for number in range(study.sites)]
         wardround.save_model(study.first_model(), f"{name}.safetensors")
+        risks = 'accepted_risks = ["changing_sites"]\n' * (plan.changing_sites and name != "private")
         Path(f"{name}.toml").write_text(
             f'name = "{name}"\nmodel = "{name}.safetensors"\nrounds = 5000\nsites = {sites}\n'
             f"invite = {study.sites}\nquorum = {study.quorum}\nexpected_training_s = {study.box_s}\n"
-            f"max_abs_update = 1.0\nmax_samples = {MAX_SAMPLES}\n{study.settings}\n"
+            f"max_abs_update = 1.0\nmax_samples = {MAX_SAMPLES}\n{risks}{study.settings}\n"
         )
         run("study", "sign", f"{name}.toml", *root, "--out", f"{name}.json")
         for site in sites:

@@ -5,6 +5,7 @@ from functools import cache
 from hashlib import sha256
 
 from blake3 import blake3
+from check_teams import follow_teams
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from history import Findings, History, Round, site_numbers
@@ -92,6 +93,9 @@ def check_rounds(history: History, found: Findings) -> None:
             _follow(current, line, revoked, history.versions[name], found)
             current.times[kind] = history.time_of(line)
     found.require("admission.revocation_logged", revoked == {REVOKED_SITE})
+    for study in filter(history.plan.has_teams, history.plan.studies):
+        for number, teams in follow_teams(history.lines, study.name, study.weight, found).items():
+            history.rounds[study.name, number].teams = teams
 
 
 def _follow(current: Round, line: Row, revoked: set[int], saved: list[Row], found: Findings) -> None:

@@ -47,7 +47,7 @@ class Clients:
             if agent.poll() is not None:
                 self.record.add("agent-exits", study=name, site=site, code=agent.returncode)
         for study in self.plan.studies:
-            self._operate("study", "stop", "--study", study.name)
+            self._operate("study", "stop", "--now", "--study", study.name)
         time.sleep(3)
         self.is_done.set()
         for watcher in watchers:

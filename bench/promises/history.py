@@ -43,6 +43,7 @@ class Round:
     #: The hash of each upload that was ever accepted.
     uploads: dict[int, str] = field(default_factory=dict)
     abort_reason: str = ""
+    teams: list[frozenset[int]] | None = None
 
     @property
     def has_ended(self) -> bool:

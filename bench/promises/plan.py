@@ -69,6 +69,8 @@ class Plan:
     disk_images: bool
     #: Only faults with these actions are drawn, if any are named.
     only: list[str]
+    #: The studies count whoever delivers, and not fixed teams.
+    changing_sites: bool
 
     @staticmethod
     def load(folder: Path) -> "Plan":
@@ -80,6 +82,9 @@ class Plan:
     @property
     def studies(self) -> list[Study]:
         return [STUDIES[name] for name in WORKLOADS[self.workload]]
+
+    def has_teams(self, study: Study) -> bool:
+        return not self.changing_sites and study.name != "private"
 
     @property
     def sites(self) -> int:

@@ -47,6 +47,7 @@ def parse_arguments() -> argparse.Namespace:
         each.add_argument("--pause", type=float, default=4, help="the mean seconds between faults")
         each.add_argument("--only", nargs="+", default=[], help="the only actions to draw, such as power")
         each.add_argument("--workload", choices=WORKLOADS, default="mixed")
+        each.add_argument("--changing-sites", action="store_true", help="count whoever delivers, not teams")
         each.add_argument("--port", type=int, default=7000, help="the first of 200 ports")
         each.add_argument("--disk-images", action="store_true", help="add power loss and full disks (root)")
     local.add_argument("--replicas", type=int, default=3)
@@ -61,7 +62,7 @@ def parse_arguments() -> argparse.Namespace:
 def set_up(folder: Path, options: argparse.Namespace, hosts: list[str], program: str) -> None:
     plan = Plan(
         *(options.seed, options.faults, hosts, options.port, options.workload, options.pause),
-        *(options.disk_images, options.only),
+        *(options.disk_images, options.only, options.changing_sites),
     )
     alliance.create(folder, plan, program)
     print(f"The timetable lasts {plan.length_s:.0f} s.", flush=True)
