@@ -44,7 +44,7 @@ def _check_figures(check: Check, trial: Trial, line: Row) -> None:
     groups = {f"s{site}": [site] for site in sites if site in trial.shown_sites}
     for name, group in [(None, [site for site in sites if site not in trial.shown_sites]), *groups.items()]:
         reporters = [site for site in group if reported[site] is not None]
-        weights = trial.weights(reporters, None)
+        weights = trial.weights(reporters)
         true = float(np.average([reported[site] for site in reporters], weights=weights))
         logged, is_whole = metrics["by_site"][name] if name else metrics, reporters == group
         if logged.get("loss") is None:

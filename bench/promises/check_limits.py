@@ -84,9 +84,6 @@ def _check_requests(check: Check) -> None:
         check.require("strangers.add_few_lines", 0 < len(lines) <= row["most_lines"], row, len(lines))
     for row in check.record.rows("guesses"):
         check.require("studies.names_stay_hidden", row["right"] == row["wrong"], row)
-    for row in check.record.rows("warnings"):
-        is_warned = row["code"] and not row["has_changed"] and row["named"] == row["needed"]
-        check.require("retry.wait_names_the_sites", is_warned, row)
     for row in check.record.rows("wrong-releases"):
         is_refused = row["code"] == 1 and "is in format" in row["said"] and not row["has_changed"]
         check.require("releases.refuse_other_formats", is_refused, row)

@@ -171,15 +171,30 @@ def check_reasons(lines: list[Row], found: Findings) -> None:
     revoked, enrolled = set(), set()
     #: By study and round, the lines so far.
     rounds = defaultdict[tuple[str, int], list[Row]](list)
+    mates: dict[tuple[str, str], set[str]] = {}
     for line in lines:
         kind, site, place = line["kind"], line.get("site"), (line.get("study"), line.get("round"))
+        for team in line.get("teams") or []:
+            mates |= {(line["study"], name): set(team) - {name} for name in team}
         if kind in ("enrolled", "revoked"):
             (enrolled if kind == "enrolled" else revoked).add(site)
         elif kind != "refused":
             rounds[place].append(line)
         elif site in enrolled:
             is_true = _is_true(line["reason"], site, rounds[place], site in revoked)
+            if line["reason"] == "left_out":
+                is_true |= _lacks_a_mate(mates.get((line["study"], site), set()), rounds[place], revoked)
             found.require("verdicts.reason_true", is_true, line)
+
+
+def _lacks_a_mate(mates: set[str], round_lines: list[Row], revoked: set[str]) -> bool:
+    """The log gives only the cohort's size, so any mate without an acceptance may be missing from it."""
+    last = {line["kind"]: line for line in round_lines}
+    named = {
+        it: {line["site"] for line in round_lines if line["kind"] == it} for it in ("withdrew", "accepted")
+    }
+    is_short = "cohort_formed" in last and last["cohort_formed"]["sites"] < len(last["invited"]["sites"])
+    return bool(mates & (named["withdrew"] | revoked) or (is_short and mates - named["accepted"]))
 
 
 def _is_true(reason: str, site: str, round_lines: list[Row], is_revoked: bool) -> bool:

@@ -39,7 +39,7 @@ def _cosine(first: Vector, second: Vector) -> float:
 def _blur_in(check: Check, current: Round, model: Vector) -> Vector:
     """What a step has beside the true mean. Each blurring site may move a value by up to its own update."""
     trial, sites = current.trial, sorted(current.counted)
-    base, weights = check.fingerprint(trial.name, current.base), trial.weights(sites, current.weight_cap)
+    base, weights = check.fingerprint(trial.name, current.base), trial.weights(sites)
     parts = [
         trial.update(site, current.number, base).astype(np.float64) * weight / sum(weights)
         for site, weight in zip(sites, weights, strict=True)

@@ -19,7 +19,7 @@ def follow_teams(
     sums, exposed, approvers = set[Team](), set[int](), defaultdict[str, set[int]](set)
     for line in (line for line in lines if line.get("study") == study):
         kind, seq = line["kind"], line["seq"]
-        if kind in ("teams_formed", "revised") and line["teams"] is not None:
+        if kind in ("teams_formed", "revised") and line.get("teams") is not None:
             new = [Team(site_numbers(list(team))) for team in line["teams"]]
             teams = teams + new if kind == "teams_formed" else new
             is_a_partition = sum(map(len, teams)) == len(Team().union(*teams))

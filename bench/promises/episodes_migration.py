@@ -1,11 +1,11 @@
-"""Episodes in which a cluster of release 0.3.0 crashes under load, and is migrated by `docs/upgrading.md`."""
+"""Episodes in which a cluster of an earlier release crashes under load, and follows `docs/upgrading.md`."""
 
 import shutil
 import time
 from pathlib import Path
 
 from blake3 import blake3
-from episodes import ADAM, archive_before, back_up, episode, restore_backup, rotate, storm
+from episodes import ADAM, approve, archive_before, back_up, episode, restore_backup, revise, rotate, storm
 from stage import Stage
 from trials import Trial
 
@@ -45,6 +45,55 @@ def upgrade_sites(stage: Stage, *sites: int) -> None:
     stage.start_sites(*sites)
 
 
+def revise_all(stage: Stage) -> None:
+    """A study that counted whoever delivered waits for a revision."""
+    for trial in stage.trials.values():
+        revise(stage, trial)
+        approve(stage, trial, *range(trial.sites))
+
+
+@episode
+def upgrade(stage: Stage) -> None:
+    """The changelog's steps from release 0.5.0, whose nodes die with one sum open and one round half full."""
+    loose = Trial("adam", 6, 3, 20, ADAM, has_teams=True)
+    whole = Trial("whole", 4, 4, 20, has_other_tensors=True, has_teams=True)
+    changing = Trial("changing", 5, 4, 20)
+    new_program = begin_with_the_old_release(stage, 3, [loose, whole, changing])
+    back_up(stage, "backup")
+    stage.settle()
+    stage.kill(stage.followers()[0])
+    stage.expect_progress("while a replica falls behind")
+    leader = stage.leader()
+    with stage.gate("adam"):
+        stage.next_line("accepted", study="whole")
+        stage.kill(*stage.nodes)
+    stage.program = new_program
+    stage.start(*stage.nodes)
+    time.sleep(stage.draws.uniform(0.5, 3))
+    stage.kill(*stage.nodes)
+    start_the_wrong_release(stage, str(stage.old_program), leader)
+    stage.start(*stage.nodes)
+    stage.settle()
+    upgrade_sites(stage, *range(stage.sites))
+    stage.ended = {"adam", "changing"}
+    stage.expect_progress("after the upgrade, in a study that always needed the same sites")
+    since = stage.lines("upgraded")[-1]["seq"]
+    for study in sorted(stage.ended):
+        rounds = [line["round"] for line in stage.lines("invited", study=study) if line["seq"] > since]
+        said = stage.run("status", "--study", study, "--kit", "operator").decode()
+        stage.expect("upgrade.waits_for_a_revision", [rounds, "revis" in said], [[], True], said)
+    for trial in (loose, changing):
+        stage.hold(trial.name, *range(trial.sites), how="unapproved")
+        revise(stage, trial, loses_the_leader=trial.has_teams)
+        approve(stage, trial, *range(trial.sites))
+        time.sleep(3)
+        stage.release(trial.name, *range(trial.sites), how="unapproved")
+    stage.ended.clear()
+    stage.expect_progress("after the revisions")
+    storm(stage, 2)
+    back_up(stage, "backup-after")
+
+
 @episode
 def migration(stage: Stage) -> None:
     """All three replicas lose power in mid-round. One has missed versions, a revocation and a new key.
@@ -82,6 +131,7 @@ def migration(stage: Stage) -> None:
     stage.start(*stage.nodes)
     stage.settle()
     upgrade_sites(stage, *range(stage.sites))
+    revise_all(stage)
     stage.kill(leader)
     stage.wipe(leader)
     stage.expect_progress("after the migration, without the last leader")
@@ -111,6 +161,7 @@ def migration_with_a_lost_leader(stage: Stage) -> None:
     stage.old_disks.clear()
     stage.start(*others, options=["--trust-disk"])
     stage.start_sites(*range(stage.sites))
+    revise_all(stage)
     stage.expect_progress("after the migration, without the lost replica")
     shutil.copy(f"data-{others[0]}/migration", "migration")
     Path(f"data-{leader}").mkdir()
@@ -122,7 +173,8 @@ def migration_with_a_lost_leader(stage: Stage) -> None:
 @episode
 def migration_of_an_opened_sum(stage: Stage) -> None:
     """One site of a sum that the migration aborts is slow to upgrade. A retry without it would reveal it."""
-    new_program = begin_with_the_old_release(stage, 3, [Trial("small", 5, 4, repeats_itself=True)])
+    trial = Trial("small", 5, 4, repeats_itself=True, has_teams=True)
+    new_program = begin_with_the_old_release(stage, 3, [trial])
     with stage.gate("small"):
         stage.kill(*stage.nodes)
         stage.kill_sites(*range(5))
@@ -130,6 +182,7 @@ def migration_of_an_opened_sum(stage: Stage) -> None:
     migrate_amid_kills(stage, *folders(*stage.nodes))
     stage.start(*stage.nodes)
     stage.start_sites(*range(4))
+    revise_all(stage)
     time.sleep(25)
     stage.start_sites(4)
     stage.expect_progress("after the last site has upgraded")
@@ -148,7 +201,7 @@ def migration_of_a_backup(stage: Stage) -> None:
     stage.kill(*stage.nodes)
     stage.program = new_program
     stage.old_disks.clear()
-    restore_backup(stage, [])
+    restore_backup(stage, [], lambda: revise_all(stage))
     stage.start_sites(*range(6))
     stage.expect_progress("after the restore")
     storm(stage, 2)

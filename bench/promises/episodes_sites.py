@@ -81,7 +81,7 @@ def failing_site(stage: Stage) -> None:
 @episode
 def retry_without_a_revoked_site(stage: Stage) -> None:
     """A site is revoked as its opened round is aborted."""
-    stage.begin(3, [Trial("small", 6, 4, deadline_s=5, repeats_itself=True)])
+    stage.begin(3, [Trial("small", 9, 4, repeats_itself=True, has_teams=True)])
     with stage.gate("small") as held:
         revoke(stage, 5)
         stage.steer("small", "abort-round", held, kind="aborted", round=held)
@@ -191,7 +191,7 @@ def one_site_in_a_sum(stage: Stage) -> None:
 @episode
 def heavy_sites(stage: Stage) -> None:
     """Three sites have three records each. The four large ones leave until two are left, and then one."""
-    stage.begin(3, [Trial("mean", 7, 4, box_s=3, light_sites=3)])
+    stage.begin(3, [Trial("mean", 7, 4, box_s=3, light_sites=3, has_teams=True)])
     for away in ([3, 4], [3, 4, 5]):
         stage.kill_sites(*away)
         time.sleep(15)
@@ -202,25 +202,9 @@ def heavy_sites(stage: Stage) -> None:
 
 
 @episode
-def heavy_among_light(stage: Stage) -> None:
-    """Five sites with three records each are a quorum. Of three large ones, two leave. The leader dies."""
-    stage.begin(3, [Trial("mean", 8, 4, box_s=3, light_sites=5)])
-    stage.pause("mean")
-    stage.kill_sites(5, 6)
-    stage.steer("mean", "resume", kind="resumed")
-    stage.expect_progress("with one large site")
-    stage.next_line("cohort_formed")
-    while_the_leader_dies(stage, lambda: None)
-    stage.expect_progress("with one large site and a new leader")
-    stage.start_sites(5, 6)
-    expect_return(stage, 7, "beside the other large sites")
-    stage.expect_progress("after the large sites have returned")
-
-
-@episode
 def go_back_without_a_site(stage: Stage) -> None:
     """A site is revoked, and a step that counted it is to be repeated. The leader dies during the restore."""
-    stage.begin(3, [Trial("small", 5, 4, repeats_itself=True)])
+    stage.begin(3, [Trial("small", 9, 4, repeats_itself=True, has_teams=True)])
     newest = stage.pause("small")
     revoke(stage, 4)
     numbers = ["--from-version", newest - 1, "--at-version", newest]

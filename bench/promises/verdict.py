@@ -10,6 +10,7 @@ from check_limits import check_limits
 from check_noise import check_noise
 from check_proofs import check_proofs
 from check_saving import check_saving
+from check_terms import check_terms
 from record import Record
 
 
@@ -52,10 +53,10 @@ def judge(record: Record) -> Check:
     check = Check(record)
     for rules in [
         *(Check.follow_rounds, Check.check_log, Check.check_steps, Check.check_readers),
-        *(Check.check_deliveries, Check.check_retries, Check.check_backups, Check.check_costs),
+        *(Check.check_deliveries, Check.check_teams, Check.check_backups, Check.check_costs),
         *(Check.check_numbers, Check.check_refusals, check_limits, check_proofs, check_saving),
         *(check_choices, check_noise, check_current_statuses, check_accounts, check_changes),
-        check_dropouts,
+        *(check_dropouts, check_terms),
     ]:
         try:
             rules(check)
