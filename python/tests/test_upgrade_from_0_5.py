@@ -106,20 +106,20 @@ def test_studies_with_noise_or_with_all_their_sites_go_on_with_the_weights_that_
     verify(stored)
 
 
-@pytest.mark.parametrize("risks", [[], ["changing_sites"]])
-def test_a_study_whose_sites_changed_waits_until_a_revision_gives_it_teams_or_accepts_the_risk(stored, risks):
+@pytest.mark.parametrize("keys", [{}, {"max_wait_s": 500}, {"accepted_risks": ["changing_sites"]}])
+def test_a_study_whose_sites_changed_waits_until_a_revision_gives_it_teams_or_accepts_the_risk(stored, keys):
     start(stored)
     stored.operate("study resume --study waived")
     for site in FIVE_SITES:
         releases.start_site(stored, "waived", site)
     wait_until(stored, "waived", sites_online=len(FIVE_SITES))
     assert "study sign --revises" in stored.attempt("status --study waived --kit operator").stdout
-    revise(stored, "waived", FIVE_SITES, accepted_risks=risks)
+    revise(stored, "waived", FIVE_SITES, **keys)
     wait_until(stored, "waived", finished=True)
     lines = [json.loads(line) for line in releases.export(stored).splitlines()]
     kinds = [line["kind"] for line in lines if line.get("study") == "waived" or line["kind"] == "upgraded"]
     assert "invited" not in kinds[kinds.index("upgraded") : kinds.index("revised")]
-    assert ("teams_formed" in kinds) == (not risks)
+    assert ("teams_formed" in kinds) == ("accepted_risks" not in keys)
     assert stored.operate("status --study waived")["version"] == 8
     verify(stored)
 

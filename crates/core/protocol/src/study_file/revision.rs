@@ -90,7 +90,9 @@ fn most_exposed(old: &Charter, new: &Charter, renews_teams: bool) -> Exposed {
     if old.privacy.is_some() {
         return Exposed::NOBODY;
     }
-    if renews_teams || new.limits != old.limits {
+    // A study of an earlier release may get its first teams by this revision, whatever else changes.
+    let may_lack_teams = old.read_from.is_some() && old.has_teams();
+    if renews_teams || may_lack_teams || new.limits != old.limits {
         return everybody();
     }
     let changes_teams = new.max_weight != old.max_weight
