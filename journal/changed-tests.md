@@ -1875,3 +1875,26 @@ The attack in `test_subtracted_figures.py` now weighs the losses as the study do
 | `test_an_agent_refuses_an_approved_study_that_a_later_policy_forbids_and_sends_nothing` | It runs with teams and without | Without, its checks are unchanged. With teams the site must have no round at all, since it gets no team. |
 | `test_sites_that_submit_the_same_values_get_them_back_exactly_even_under_a_lowered_cap` | The root signs `max_samples = 7`, since the cap no longer moves | Its checks are unchanged, and its name ends in `with_capped_weights`. |
 | `test_the_quorum_is_lowered_for_a_site_that_is_gone` | Its study file keeps `changing_sites` while the quorum is all four sites | Its checks are unchanged. |
+
+## The second reading for release 0.6.0
+
+A reader who wrote none of them compared the names of all tests with those of release 0.5.0. It read the changes to the tests of faults and of privacy, to the checkers and to the scenarios, up to the commit "tests: give the thief's victim a weight, and let a newcomer replace a site".
+Of the tests that were deleted with their mechanism, it read mostly the names. It did not check the tests of the adapters, of checkpoints or of votes. No existing scenario's seed, timing or limit changed.
+
+| Rule or tests | As strict as before? |
+|---|---|
+| What can be solved for | **No, and now mended.** The histories lost their solver, and the checks of teams forget at a restore what the ledger forgets. [The new solver](solving.md) spans versions, restores and studies, where the old one took one model at a time. It found three leaks. |
+| The guard on two censuses | **No, and now mended.** A waiver was compared with other studies' totals, and a revision was not. `test_no_revision_lets_a_census_differ…` has both orders. |
+| The same sites for named sums | The histories and the simulation lost that check. The simulation's one team implies it, and the solver has it again. |
+| A site that declines the retry of a rejected sum, on real processes | It had no successor. `test_team_traps.py` now has one, which also solves with the rejected model. |
+| Lopsided weights | Yes, in the ledger, the holders, the verifier and the checker. |
+| One clipping bound for a model | Yes. The ledger's, the verifier's and the histories' checks remain. Their extra round only reaches the same state. |
+| The guard on two studies from one model | Yes. One test now meets the ledger's refusal first, and others still reach the sites' own. |
+| Idle sites | Yes with teams, where the solver gives them no weight. With teams of one only a single sum is checked, as that accepted risk says. |
+| A step that is repeated with other records, work or local tensors | **No, as the design chose.** Nothing hides such a change any more. |
+| A heavy site that claims most of the weight, or sends zeros | **No, as the design chose.** It cost one round, and now holds the study until someone acts. |
+| The tests of faults that accept `changing_sites` | Yes for what they checked, but they no longer play the default. **The ledger's search for stalls, `liveness.rs`, has no twin with teams.** |
+| The migration's `the_opened_sum_of_an_aborted_round_stays_on_record` | **Not restored.** The record still decides whom the first revision after an upgrade exposes. |
+| The property test in the encoder's `many_sites.rs` | **Looser.** After a failure it signs the factor 45, so it no longer tries the default. The other tests of the clip keep their old cases and add the default's. |
+| `test_a_small_site_that_reboots…` | **Looser than when it was written for this release.** It waits for the cohort before the reboot, and allows a lost round where it demanded that nobody trains twice. |
+| The checker's `kept.outlasts_minority` | Yes. It excuses fewer voided batches than it did for a retry, unless a node has failed. |
