@@ -57,7 +57,7 @@ pub async fn restore_the_cluster_and_go_back() {
     .await;
     if env::with(|env| env.log.study().is_some_and(|study| study.charter.body.has_teams())) {
         // The backup has no teams, and none form until every hospital has approved that.
-        revise(Exposed::EverySite).await;
+        revise().await;
     }
     go_back().await;
     env::with(|env| {
@@ -71,7 +71,7 @@ pub async fn act_during_the_storm() {
         sleep(Duration::from_millis(env::with(|env| env.draw(1..4_000)))).await;
         match env::with(|env| env.is_stormy().then(|| env.draw(0..9))) {
             None => break,
-            Some(0) if env::with(|env| env.log.cursor().round % 2 == 0) => revise(Exposed::NOBODY).await,
+            Some(0) if env::with(|env| env.log.cursor().round % 2 == 0) => revise().await,
             Some(0) => amend().await,
             Some(1) => stop_for_a_while().await,
             Some(2 | 3) => go_back().await,
@@ -117,16 +117,18 @@ async fn amend() {
 }
 
 /// The new terms allow a shorter time box. Every hospital approves them at once, and its agent has yet to learn of them.
-async fn revise(exposes: Exposed) {
+async fn revise() {
     steer(|env, study| {
         let old = &study.charter.body;
+        // It may replace the proposal for which a restored study's teams wait.
+        let lacks_teams = env.plan.starts_restored && old.has_teams() && study.teams().is_empty();
         let revision = Revision {
             study: study.digest,
             number: old.revision_number() + 1,
             predecessor: old.terms_digest(),
             settings: study.settings().clone(),
-            renews_teams: exposes == Exposed::EverySite,
-            exposes: exposes.clone(),
+            exposes: if lacks_teams { Exposed::EverySite } else { Exposed::NOBODY },
+            renews_teams: lacks_teams,
             began_as_v1: false,
         };
         let (signed_at, least_training_ms) = (env.true_time(), old.least_training_ms - 1);
