@@ -20,7 +20,7 @@ import study
 import torch_site
 import two_tasks
 import wardround
-from alliance import SMALLEST_STUDY
+from alliance import SMALLEST_STUDY, with_counting
 from cluster import Cluster, wait_for
 from locks import is_locked
 
@@ -32,7 +32,8 @@ STEADY = """
 
 @contextlib.contextmanager
 def running(folder: Path, trainers: list[list], options=(), **changes):
-    with Cluster(folder, study.write(folder, SMALLEST_STUDY | changes), len(trainers), options) as cluster:
+    keys = with_counting(SMALLEST_STUDY | changes)
+    with Cluster(folder, study.write(folder, keys), len(trainers), options) as cluster:
         # The last site is the odd one in many tests, and the first round must not start without it.
         *others, last = enumerate(trainers)
         cluster.start_site(*last)
@@ -93,7 +94,8 @@ def test_a_hospital_that_alone_trains_a_head_is_not_clipped_and_costs_no_round(m
     wardround.save_model(two_tasks.network().state_dict(), model)
     trainers = [[sys.executable, two_tasks.__file__, site] for site in range(4)]
     # A drawn site sits each round out. In twenty rounds, the head's owner is all but sure to be one of them.
-    with running(model.parent, trainers, rounds=20, invite=3, quorum=3, expected_training_s=60) as cluster:
+    keys = {"rounds": 20, "invite": 3, "quorum": 3, "expected_training_s": 60, "teams": False}
+    with running(model.parent, trainers, **keys) as cluster:
         cluster.steer("pause")
         wait_for(lambda: cluster.status()["sites_online"] == 4, "every site")
         cluster.steer("resume")

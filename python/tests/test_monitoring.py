@@ -150,7 +150,8 @@ def test_every_node_counts_and_logs_an_inquest(scripted, monkeypatch):
     scripted.open(SMALL_STEPS + '\nif site == 0 and task.version == 3: new["w"][:8] += 0.9')
     # A node counts only what happens once it has caught up.
     wait_for(lambda: all(fetch(f"http://127.0.0.1:{it}/readyz")[0] == 200 for it in ports.values()), "nodes")
-    scripted.play(4, {"w": np.zeros(120_000, np.float32)})
+    # With the default factor the spike is an outlier, and its round is repeated with no inquest.
+    scripted.play(4, {"w": np.zeros(120_000, np.float32)}, outlier_factor=45)
     wait_for(lambda: scripted.audit("inquest_closed"), "the inquest")
     scripted.advance(1)
     [opened] = scripted.audit("inquest_opened")

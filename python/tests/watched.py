@@ -49,11 +49,10 @@ for task in wardround.connect(samples=100):
 def watched(folder: Path, enrolled: int = 3) -> Iterator[Cluster]:
     wardround.save_model({"w": np.ones(4, np.float32)}, folder / STUDY["model"])
     (folder / "gate").write_text("0")
-    # Teams would wait for the enrolled sites that never come.
-    terms = STUDY | ({"accepted_risks": ["changing_sites"]} if enrolled > 3 else {})
-    with Cluster(folder, study.write(folder, terms), enrolled) as cluster:
+    with Cluster(folder, study.write(folder, STUDY), enrolled) as cluster:
         for site in range(3):
             cluster.start_site(site, [sys.executable, "-c", TRAINER, site, folder / "gate"])
+        # Teams would wait for the enrolled sites that never come.
         if enrolled > 3:
             cluster.ask("study", "form-teams")
         yield cluster
