@@ -156,8 +156,9 @@ impl Supervisor {
             }
             End::Crashed(failure) => warn!("{failure}; restarting it in {pause:?}"),
             End::FailedToStart(failure) => {
-                // `wardround dev` recognizes a failure by the field `cause`.
-                warn!(cause = %"FailedToStart", "{failure}; it never reached its loop over wardround.connect(); retrying in {pause:?}");
+                // `wardround dev` recognizes a failure by the field `cause`, and a repeat by its words. So the unit is fixed.
+                let seconds = pause.as_secs_f64();
+                warn!(cause = %"FailedToStart", "{failure}; it never reached its loop over wardround.connect(); retrying in {seconds:.2} s");
                 self.inbox.fail(&failure);
                 if self.start_took.is_none() {
                     self.declared.send_replace(Some(Err(failure)));
