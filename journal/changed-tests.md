@@ -1875,7 +1875,7 @@ The attack in `test_subtracted_figures.py` now weighs the losses as the study do
 | `test_an_agent_refuses_an_approved_study_that_a_later_policy_forbids_and_sends_nothing` | It runs with teams and without | Without, its checks are unchanged. With teams the site must have no round at all, since it gets no team. |
 | `test_sites_that_submit_the_same_values_get_them_back_exactly_even_under_a_lowered_cap` | The root signs `max_samples = 7`, since the cap no longer moves | Its checks are unchanged, and its name ends in `with_capped_weights`. |
 | `test_cluster.py` | Its studies with a site to spare, and the one that draws three sites of four, accept `changing_sites` | Their checks are unchanged. |
-| `test_every_node_counts_and_logs_an_inquest` | It signs `outlier_factor = 45`, since at four its spike costs a repeat and no inquest | Its checks are unchanged. |
+| `test_every_node_counts_and_logs_an_inquest` and `test_reboot_before_a_wrap.py` | They sign the former `outlier_factor = 45`, since at four their spike costs a repeat and no inquest | Their checks are unchanged. |
 | `test_the_quorum_is_lowered_for_a_site_that_is_gone` | Its study file keeps `changing_sites` while the quorum is all four sites | Its checks are unchanged. |
 
 ## The second reading for release 0.6.0

@@ -17,7 +17,9 @@ if site == 0 and task.version == 3:
 @pytest.mark.parametrize(("sites", "quorum"), [(3, 3), (5, 3), (12, 6)])
 def test_a_site_that_reboots_before_an_honest_wrap_does_not_sit_out(scripted, sites, quorum):
     scripted.open(SMALL_STEPS + ONE_SITE_SPIKES, samples=[100 - 7 * site for site in range(sites)])
-    scripted.play(3, {"w": np.zeros(120_000, np.float32)}, quorum=quorum, expected_training_s=600)
+    # With the default factor the spike is an outlier, and its round is repeated with no inquest.
+    terms = {"quorum": quorum, "expected_training_s": 600, "outlier_factor": 45}
+    scripted.play(3, {"w": np.zeros(120_000, np.float32)}, **terms)
     before = len(scripted.audit("accepted"))
     scripted.allow(1)
     wait_for(lambda: len(scripted.audit("accepted")) == before + sites - 1, "the other uploads")
