@@ -656,6 +656,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A replica that is resumed with its memory skips the recovery gate](bug-resumed-with-memory.md)
 - [A replica that lies can destroy the log](bug-lying-replica.md)
 - [If two replicas restart while the third is down, a wrong clock on one misdates audit lines](bug-two-clocks-disagree.md)
+- [A newcomer can be put beside sites that an earlier sum has shown](bug-newcomer-beside-exposed-sites.md)
 - [A restore from before the first round forgets the weights of a study that needs all its sites](bug-restore-forgets-weights.md)
 - [A restore with a fresh kit forgets the revocations and convictions after its backup](bug-restore-forgets-revocations.md)
 - [A retry in which another site is the idle one shows the nodes two sites' updates](bug-idle-sites-swap.md)

@@ -16,7 +16,7 @@ The histories play the real ledger and the real review of size reports, with a l
 
 | Leak | How it was found | The fix |
 |---|---|---|
-| A cluster that was restored from a backup older than a team cut those sites anew. | 2 of the first 60 histories leaked, one of them in this way. | Sites without a team wait for a revision that names them all. |
+| A cluster that was restored from a backup older than a team cut those sites anew. | 1 of the first 60 histories | Sites without a team wait for a revision that names them all. |
 | A study that continued another dropped the teams that it did not list. A third study, or a revision, then cut them anew. | 1 of 900 | The study remembers those teams. |
 | A revision, a continuing study or a restore forgot that a site had moved. It could then rest, and two sums differed by its update. | 2 of 900 | They keep that record, and a restore assumes that any site may have moved. |
 | A revision changed the sites of a census without the comparison with other censuses. | By reading the deleted tests | The comparison is made for revisions too. |
@@ -25,3 +25,18 @@ By reading, one of two resting sites could also move in an opened sum and then r
 
 For the restore, the root could have restated the teams in its waiver. But the log that has them is what was lost. Sites could remember their mates, but a state folder can be lost too, and a site that refuses gives `status` nothing to name.
 Waiting needs no knowledge. It costs an approval by the sites that have no team, and the backup's teams go on meanwhile.
+
+## The run of 10,000
+
+It ran once, with these fixes and before uploads were parked, and took 75 CPU-minutes in an unoptimized build. **Three histories failed,** all by [one open bug](bug-newcomer-beside-exposed-sites.md). One of them gave an update outright.
+There were 3,330 histories each of 3, 5 and 12 sites and 10 of 300, with up to six newcomers. They opened 65,905 sums. Of the 68,567 sites in those, no revision named 56,407. With teams of one, 9 of 12 histories gave an exact update.
+
+| Event | Histories in which a sum followed it | Event | Histories |
+|---|--:|---|--:|
+| A dropout | 8,821 | A conviction | 2,193 |
+| A retry after an opened sum | 7,330 | A revocation | 4,093 |
+| A rejected model | 5,426 | A new key | 5,853 |
+| Going back | 3,769 | An idle site withdrew; was counted; began to move | 2,278; 621; 89 |
+| A restore; from before a team | 1,750; 1,027 | A shown site | 475 |
+| A team formed after the first sum | 1,758 | Named sums; a scoring round | 1,116; 1,570 |
+| A study that continues another | 1,591 | A revision that exposes sites; nobody | 1,783; 5,875 |
