@@ -1815,6 +1815,7 @@ The notes and the watch by which an agent for a series guessed at another's run 
 | A stop in mid-round, in `test_same_model.py` | It lets the round finish | The expected failures for a low quorum now pass. **After `--now`, or if the agents have ended, the last version is refused.** Tests that only need a study to end pass `--now`. |
 | `late_sites.rs`, `rejected_sums.rs` and the liveness tests | Lopsided weights stand in for the retry rule | They demand progress from any healthy quorum, which is stricter. |
 | The scenarios' root, which signed waivers | Deleted | Nothing needs it. |
+| `with_one_site_to_spare_the_study_goes_on_without_the_cheat` | A silent cheat may cost one round, where it cost two | It demands exactly that, which is stricter. |
 ## A loss that the blur does not move
 
 `test_a_loss_reaches_its_target_only_beyond_what_the_blur_of_its_records_may_have_done` demanded that a blurred loss of 0.501 miss a target of 0.53, because of its stated error. That error is gone.
@@ -1837,7 +1838,7 @@ The liar in `test_one_sites_false_loss_does_not_end_the_study`, and in the expec
 | The rare paths that the first 300 seeds must reach | `refused: LeftOut` moved to the list of the seeds with teams | The retry rule led there, and teams do now. Ten of their first 24 seeds reach it. |
 | The simulation's revocations | With teams, only if the other teams are a quorum | Its operator signs no revision for a leaver. |
 | The survey of fields in `binding` | It has a study with teams | **No recording has a resting or a former site,** so those two fields rest on the invitation's digest. |
-| The thief's tests in `alliance` | The poll that they send as the victim declares the weight that its agent would, and so does a forged dealing | No team forms without it, and another weight is malformed. They play the default, and their checks are unchanged. |
+| The thief's tests in `alliance`, and the stalled study of `studies.rs` | The polls that they send in a site's name declare the weight that its agent would, and so does a forged dealing | No team forms without it, and another weight is malformed. They play the default, and their checks are unchanged. |
 | `a_study_outlives_every_certificate_a_revoked_site_and_its_leader` | It accepts `changing_sites` | Its checks are unchanged. With teams, only a revision puts a newcomer in a revoked site's place. |
 | The tests of `plan`'s forecast | They pass `--changing-sites` | A further test has the default. |
 The attack in `test_subtracted_figures.py` now weighs the losses as the study does, and its two studies accept `changing_sites`, since a team would wait for the site that leaves. Its expected failure still shows that site's loss.
