@@ -24,10 +24,26 @@ The scheduler sees a parked site as having delivered, even if it is offline. It 
 
 ## The figures
 
-With parking, the same scenarios voided nothing and aborted no round.
+These are `scaled_rush` on eight cores, in the order in which they were run. The leader is killed in the third round, after 45 uploads. The build had the tests' optimization. Other work kept every core busy throughout, and not evenly.
+
+| Run | Seconds for each round | In all | Sites counted | Acceptances voided | Uploaded |
+|---|---|--:|---|--:|--:|
+| Teams, without parking | 136, 122, 153 | 411 s | 61, 64, 65 | 368 | 11.1 GB |
+| Teams | 72.0, 69.7, 68.8 | 211 s | 67, 73, 69 | 0 | 5.4 GB |
+| Teams of one | 67.9, 65.0, 83.6 | 217 s | 82, 82, 82 | 0 | 5.2 GB |
+| Teams | 90.5, 67.2, 64.4 | 222 s | 67, 71, 69 | 0 | 5.2 GB |
+| Teams of one | 80.6, 74.1, 69.5 | 224 s | 82, 82, 82 | 0 | 5.1 GB |
+
+A further run with teams was given up in its second round, when something else filled the disk. No other run aborted a round or needed an operator. The quorum is 54 with teams, and 60 without. Each seal with teams left 10 to 16 parked uploads out.
+
+The goal was rounds at most 5% longer than with teams of one. The totals meet it, but **these runs cannot resolve 5%,** since like rounds differ by a quarter. In the first pair, the two rounds without a fault were 6% and 7% longer with teams. Measure it again on a quiet machine.
+In that run's first two rounds, the seal came within about a second of both the quorum and the last counted byte. So the time goes to waiting for 18 whole teams, and not to parking.
+
+`smoke --teams` took 135 s without parking, with five aborts and 170 voided acceptances. With it, it took 31 s and had neither. The deterministic simulation's first 60 seeds with teams keep every promise, and 40 of them park an upload.
 
 ## What remains
 
 - `LeaveOut` still voids other teams' uploads in three cases. A parked upload is lost together with its site after a mate was accepted. A site withdraws or is revoked between its team's release and its own acceptance, which a hostile site could aim for. Or a disk was too full to park.
 - In a small round with several teams, parking adds one commit before the batch. Its cost was not measured.
 - The simulator's moment `uploads:N` now counts parked uploads too. It holds back the uploads that could complete a quorum, so N receipts might never have come.
+- Of 15 fault scenarios played with `--teams`, ten pass. Signing refuses the quorum of `waiting_uploads`. `every_fault`, `several_studies`, `outsiders` and `cold_restarts` were cut off after 120 s on a crowded machine, and have no verdict. The last saved no version, and its one round took 113 s to abort, which is not explained.
