@@ -1901,3 +1901,12 @@ Of the tests that were deleted with their mechanism, it read mostly the names. I
 | The property test in the encoder's `many_sites.rs` | **Looser.** After a failure it signs the factor 45, so it no longer tries the default. The other tests of the clip keep their old cases and add the default's. |
 | `test_a_small_site_that_reboots…` | **Looser than when it was written for this release.** It waits for the cohort before the reboot, and allows a lost round where it demanded that nobody trains twice. |
 | The checker's `kept.outlasts_minority` | Yes. It excuses fewer voided batches than it did for a retry, unless a node has failed. |
+
+## The independent check under teams
+
+| Tests in `bench/promises` | Change | What replaces them |
+|---|---|---|
+| The rules `retry.*` but `clips_as_before`, and `steps.cap_called_for` | The retry rule and the moving cap are gone | `teams.*`. Its linear algebra takes all opened sums of a study, where the former took those on one model. |
+| `counted.healthy_site`, `kept.no_abort`, `kept.receipt_is_counted`, `kept.outlasts_minority` and `verdicts.reason_true` | **In a study with teams, a mate that was struck, late or revoked is an excuse.** So are the aborts `some_idle`, `revised` and that of `stop --now`. | With `changing_sites` there is no excuse of mates, and the former one for retries is gone. |
+| The episodes `retry-deadline`, `retry-and-go-back`, `retry-with-more-sites`, `large-site-leaves-a-retry` and `heavy-among-light` | Deleted with those mechanisms | `teams-and-dropouts` and `teams-and-a-restore` |
+| The other episodes about retries, going back and heavy sites | They have teams, and three of them have nine sites so that one team can be missing | Their faults are unchanged. Episodes about anything else accept `changing_sites`. |
