@@ -185,6 +185,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [The last attack on privacy before the first release](last-attack.md)
 - [Checking that each test of an attack can fail](removing-fixes.md)
 - [Where `make test` spends its time](test-time.md)
+- [Folders that show the owners](owners-folders.md)
 - [Following the guides](following-the-guides.md)
 - [Making the documents a manual](manual.md)
 - [Trials and readings by newcomers](newcomers.md)
