@@ -68,7 +68,8 @@ tools: .venv/ready .venv-frameworks/ready .venv-moto/ready .venv-accounting/read
 	scripts/test-tools
 
 # Both runners schedule single tests, and each runs this many at once. `.config/nextest.toml` limits the heavy ones.
-JOBS ?= $(shell echo $$(( ($$(nproc) * 3 + 3) / 4 )))
+# nproc would answer with OMP_NUM_THREADS, which people set to 1 for their trainers.
+JOBS ?= $(shell echo $$(( ($$(env -u OMP_NUM_THREADS nproc) * 3 + 3) / 4 )))
 NEXTEST = PATH="$(CURDIR)/.venv-moto/bin:$$PATH" .tools/bin/cargo-nextest nextest run --workspace --locked --test-threads $(JOBS)
 # By default, runs of pytest share numbered folders, and one that ends can delete that of another.
 pytest = folder="$$(mktemp -d -t pytest-XXXXXX)" && \
