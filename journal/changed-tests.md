@@ -1910,3 +1910,7 @@ Of the tests that were deleted with their mechanism, it read mostly the names. I
 | `counted.healthy_site`, `kept.no_abort`, `kept.receipt_is_counted`, `kept.outlasts_minority` and `verdicts.reason_true` | **In a study with teams, a mate that was struck, late or revoked is an excuse.** So are the aborts `some_idle`, `revised` and that of `stop --now`. | With `changing_sites` there is no excuse of mates, and the former one for retries is gone. |
 | The episodes `retry-deadline`, `retry-and-go-back`, `retry-with-more-sites`, `large-site-leaves-a-retry` and `heavy-among-light` | Deleted with those mechanisms | `teams-and-dropouts` and `teams-and-a-restore` |
 | The other episodes about retries, going back and heavy sites | They have teams, and three of them have nine sites so that one team can be missing | Their faults are unchanged. Episodes about anything else accept `changing_sites`. |
+
+## A seed that no longer stalls
+
+Seed 2,000,000,004 now keeps every promise, so `five_replicas_on_slow_links_go_on_after_a_storm` is no longer an expected failure, and the operated storm excuses no seed. Both are stricter. [The bug](bug-rare-stalls-of-replicas.md) stays open, with its expected failure among the replica's tests. **No simulated run shows it any more.**

@@ -6,13 +6,13 @@ use crate::{runner, threads};
 
 const FIRST: u64 = Plan::FIRST_OPERATED_SEED;
 
-/// Five replicas on slow links. `journal/bug-rare-stalls-of-replicas.md` describes its stall.
-const STALLING: u64 = FIRST + 4;
+/// Five replicas on slow links. `journal/bug-rare-stalls-of-replicas.md` describes the stall that it had.
+const ONCE_STALLED: u64 = FIRST + 4;
 
 #[test]
 fn every_promise_holds_whatever_the_operator_does_during_a_storm() {
     let summary = runner(None).sweep(FIRST..FIRST + 40, threads());
-    assert!(summary.failures.keys().all(|&seed| seed == STALLING), "{summary}");
+    assert!(summary.failures.is_empty(), "{summary}");
     assert_eq!(summary.coverage.seeds_reaching("operator: restored the cluster"), 20);
     for path in [
         "model: deleted",
@@ -28,13 +28,9 @@ fn every_promise_holds_whatever_the_operator_does_during_a_storm() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: rare-stalls-of-replicas")]
 fn five_replicas_on_slow_links_go_on_after_a_storm() {
-    let violations = runner(None).run(STALLING, false).violations;
-    for violation in &violations {
-        assert!(violation.to_string().starts_with("Progress is broken"), "{violation}");
-    }
-    assert!(violations.is_empty(), "known issue: rare-stalls-of-replicas");
+    let violations = runner(None).run(ONCE_STALLED, false).violations;
+    assert!(violations.is_empty(), "{violations:?}");
 }
 
 #[test]
