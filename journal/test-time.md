@@ -27,3 +27,25 @@ In the first of those runs the suites took 362 s, and `seeds` alone took 361; th
 and it tried them on one core. It now tries the same seeds on up to eight, and the suite took 127 s.
 
 That margin is thin. A change that shifts the simulation's draws may leave no seed that shows the bug, and the test will then fail.
+
+## Single tests, for release 0.6.0
+
+By release 0.5.0 the run took 28 minutes from a fresh clone, and the aim was 14. We first ran each test of that release by itself, on 32 cores that were also busy with other work:
+
+| Part | Processor time | Its largest share |
+|---|--:|---|
+| The build of all tests, with the installs | 97 min | |
+| 2,731 Rust tests | 178 min | The seeds take 87 min, and the model of five voters 6.5. |
+| 1,420 Python tests | 81 min | They wait for half of their time. |
+| Checking all targets, as clippy must | 18 min | |
+
+That is 374 minutes, so no schedule can bring 32 cores under 11.7. The earlier guess, that the suites mostly wait, had stopped being true as the seeds grew.
+
+cargo-nextest and pytest-xdist now schedule single tests, 24 at a time each, with the longest Rust tests first. The linters have their own folder and a low priority, and nothing waits for them.
+One runner for both languages would pack better, but it would be our own code. It was not tried. The gain of each change by itself was not measured.
+
+| Mistake on the way | What it did |
+|---|---|
+| A group of three for the scenarios, each of which asks for two threads | Those threads count against the group, so one scenario ran at a time. |
+| `nproc` for the number of jobs | It answers with `OMP_NUM_THREADS`, so one test ran at a time wherever that is set to 1. The former Makefile had the same fault. |
+| pytest's `tmp_path_retention_policy = "none"` beside `--basetemp` | It deleted no test's folder, and 45 GB filled the disk. `"failed"` deletes each as its test passes. |
