@@ -254,6 +254,7 @@ impl Script {
 
 impl Env {
     pub(crate) fn follow_script(&mut self, aftermath: &mut Aftermath) {
+        self.give_a_suspended_rule_again(aftermath);
         let struck = match self.plan.script {
             Some(Script::TroubledFounding) => self.trouble_the_founding(aftermath),
             Some(Script::WipedDebtor) => self.wipe_a_debtor(aftermath),

@@ -17,6 +17,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use wardround_identity::Time;
 use wardround_ledger::NodeId;
+use wardround_protocol::Operation;
 
 use self::faults::{AggregatorFaults, Ambushes, Flips, NodeChanges};
 use self::log::Log;
@@ -50,6 +51,8 @@ pub struct Env {
     pub flips: Flips,
     pub aggregator_faults: AggregatorFaults,
     pub node_changes: NodeChanges,
+    /// A script's order to delete old versions, and the history of the log in which it was last given.
+    pub keep_rule: Option<(Operation, u64)>,
     /// Until then, trouble among the nodes excuses the lack of a verdict.
     pub nodes_unwell_until: Ms,
     pub intruder_is_at_work: bool,
@@ -105,6 +108,7 @@ pub fn start(plan: Plan, folder: &Path) {
         flips: Flips::default(),
         aggregator_faults: AggregatorFaults::default(),
         node_changes: NodeChanges::default(),
+        keep_rule: None,
         nodes_unwell_until: 0,
         network: Network::default(),
         log: Log::of(&study),

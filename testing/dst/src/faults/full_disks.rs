@@ -75,8 +75,21 @@ impl Env {
             versions: [].into(),
             finished_at: None,
         };
-        aftermath.orders.push(self.cast.steer(Steering::Retain(self.cast.root.sign(rule))));
+        let order = self.cast.steer(Steering::Retain(self.cast.root.sign(rule)));
+        self.keep_rule = Some((order.clone(), self.log.ledger.history()));
+        aftermath.orders.push(order);
         Some(())
+    }
+
+    /// A general power cut suspends the rule until the operator gives it again.
+    pub(crate) fn give_a_suspended_rule_again(&mut self, aftermath: &mut Aftermath) {
+        let history = self.log.ledger.history();
+        if let Some((order, given_in)) = &mut self.keep_rule
+            && self.log.study().is_some_and(|study| study.versions().is_rule_suspended())
+            && std::mem::replace(given_in, history) != history
+        {
+            aftermath.orders.push(order.clone());
+        }
     }
 
     fn filling_from_version(&self, least: u64) -> Option<Filling> {

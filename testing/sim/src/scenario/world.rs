@@ -35,6 +35,8 @@ pub struct Declared {
     pub round_trip: RoundTrip,
     /// Whether sites are counted in teams, as by default. Otherwise they are only if the quorum is all sites.
     pub teams: bool,
+    /// Whether the study accepts the risk of this name. Otherwise it waits if the weights are lopsided.
+    pub dominant_site: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -178,6 +180,7 @@ impl Declared {
             max_samples: table.or("max_samples", 1_000_000)?,
             round_trip: table.or("round_trip_ms", RoundTrip::default())?,
             teams: table.or("teams", false)?,
+            dominant_site: table.or("dominant_site", false)?,
         })
     }
 }

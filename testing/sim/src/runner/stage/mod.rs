@@ -205,8 +205,12 @@ fn study_file(world: &World, folder: &RunFolder, settings: toml::Table) -> anyho
         );
         file.extend(toml::toml! { optimizer = optimizer buffers = [] tied = {} });
     }
-    if !declared.teams && study.quorum < study.enrolled as _ {
-        file.extend(toml::toml! { accepted_risks = ["changing_sites"] });
+    let changing_sites = !declared.teams && study.quorum < study.enrolled as _;
+    let risks =
+        [changing_sites.then_some("changing_sites"), declared.dominant_site.then_some("dominant_site")];
+    let risks = Vec::from_iter(risks.into_iter().flatten());
+    if !risks.is_empty() {
+        file.insert("accepted_risks".into(), risks.into());
     }
     file.extend(settings);
     let path = folder.study_folder().join("study.toml");
