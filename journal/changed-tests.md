@@ -1921,3 +1921,24 @@ Seed 2,000,000,004 now keeps every promise, so `five_replicas_on_slow_links_go_o
 |---|---|---|
 | `kept_versions_that_share_chunks_with_deleted_ones_outlast_random_storms` | Its operator gives the rule for deleting again once it is suspended, as after a general power cut | Only 9 of its 20 seeds still deleted a version. It demands 15 as before, with the same seeds and storms. |
 | The scenario `near_misses` | It accepts `dominant_site` | The cap on weights no longer falls by itself, so the study waited for a revision. Its sites, events and checks are unchanged, **but that one site dominates a sum is now allowed in it.** |
+
+## A second reading of the later changes
+
+A model that wrote none of these changes read them, and ran none of the tests. It read the changes to tests, checkers, simulators and scenarios from the commit where the reading above ended, up to "tests: give a suspended rule again, and let a scenario accept its giant". Of those it left out the stored samples and the new `episodes_upkeep.py`.
+Since release 0.5.0 it read the removal of `unattended`, the changes to the existing tests of checkpoints, batch norms, FLARE, Flower, ranks and the algorithms' inputs, and the changes for votes in the histories, `keeping.rs`, the verifier, the model, `binding` and the independent check.
+It read only the names in the ledger's `choosing.rs`, `test_votes.py` and `test_framework_facts.py`. It did not read the model's deleted `open_bugs.rs`, or the tests of ties, buffers, half precision, files, special tensors, launchers and lost local tensors. **Nothing in this table has been mended yet.**
+
+| Rule or tests | As strict as before? |
+|---|---|
+| `retry.hides_the_heaviest` and `sums.hide_each_site` | **Looser without need.** Two sums can differ in one team, but no rule checks that a team is not lopsided. Every episode with light sites now has teams, so none tries teams of one. `teams.are_sound` should check each team's weights, and `heavy-sites` should also play with `changing_sites`. |
+| `isolated` in `check_teams.py` | **Looser without need.** It says that it finds two sites that are not both exposed, but it tries only those of which neither is. It should also try each hidden site with an exposed one. |
+| `retry.wait_names_the_sites` | **Looser without need.** `status` must still say what ends a wait, but the episodes now check that only after an upgrade. They should also check it while a team lacks a site. |
+| The excuses `revised` and `stop --now` in `kept.no_abort` | **Looser without need.** The first accepts the absence of any invited site, and should demand one that the revision removes. The second excuses every abort by the operator in that study, and should demand that the command fell within the round. |
+| The independent check's task that scores the best version | **Looser without need.** Its trainer takes any scoring task on a version that it has trained on for that task, and records nothing. It should record the version, and the checker should demand that this was the best, as it did one commit earlier. |
+| The other rules that now excuse a site's mates, the five deleted episodes, those that grew to nine sites, and `near_misses` | They are looser because teams replaced the retry rule and the moving cap. The check of teams starts after an upgrade, so `migration-of-an-opened-sum` no longer compares its retry with the old sum. |
+| `unattended` in `real_faults` and `soak` | Yes. The key only switched off the root that signed waivers. That root is gone, so every scenario is unattended. |
+| The operator who gives a suspended rule again, and the simulation's revisions | Yes. The seeds, storms and limits are unchanged, and the operator does what the manual asks. |
+| The tests that sign `outlier_factor = 45` or `max_samples = 7`, or accept `changing_sites`, and the new schedule of the tests | Yes, for what release 0.5.0 checked. The reboot before a wrap has no case with the default factor. |
+| The seed that stalled, the silent cheat, the upgrade's revision, the refusing policy and `watched.py` | They are as strict or stricter. |
+| The other tests of votes | They are looser only because [votes](votes-for-the-best.md) replaced the ranking, so that two losers are not compared after going back. The patience and the kept versions are checked as before. |
+| The adapters, ranks, batch norms and checkpoints | Yes, under the new declarations. Several expected failures now demand a refusal. That training's figures are not pooled with validation's is now tested at one site, and no longer in a running study. |
