@@ -1,6 +1,6 @@
-# Ten independent checks of the promises, on real processes
+# Twelve independent checks of the promises, on real processes
 
-There have been ten such checks. [The tenth](#the-tenth-check) has the latest verdict for each promise. This page begins with the first. [The second](#the-second-check) added several studies, differential privacy, separate machines and real power loss, and found one broken promise. [The third](#the-third-check) was made on the first release, and can be repeated.
+There have been twelve such checks. [The twelfth](#the-twelfth-check) has the latest verdict for each promise. This page begins with the first. [The second](#the-second-check) added several studies, differential privacy, separate machines and real power loss, and found one broken promise. [The third](#the-third-check) was made on the first release, and can be repeated.
 
 The release build of commit 6d028b0 was checked against the project's requirements and documents. The driver and the checker were written from the documents, apart from
 the system and from `testing/checker`. Eight seeds were each run once, and none broke a promise that was checked.
@@ -916,3 +916,57 @@ All timetables had disk images. These runs failed for other reasons than the kno
 Twelve spoiled records were each noticed by their new rule, and the timetable's rules noticed all 34 of theirs. The episodes' older spoiled records, and the new one for N31, were not played.
 
 The check still has no lying coordinator, real trainer or second machine, and its largest model has four million values.
+
+## The twelfth check
+
+This is the check of release 0.6.0. It adds [ten promises](../bench/promises/PROMISES.md#added-with-release-060), N116 to N125, and ends D31, D32, N16 and N17 with the retry rule and the moving cap. Its maker wrote none of the system and none of the fixes, and worked from the manual.
+
+**On commit `b36dfeb4`, the runs show four promises broken, all by [one known issue](bug-every-copy-lost.md).** No step was wrong, and every sum of a study with teams was over whole teams. The worst error of a step was 8.1e-4.
+**This check is much narrower than the eleventh.** It played the 15 new episodes and two short timetables on that commit, and only 21 of the older episodes, on an earlier one. So its count of broken promises cannot be compared with the eleventh's.
+
+| Verdict | Promises | Why, or how far |
+|---|---|---|
+| **Broken** | B6, B7, B13, R3 | A restore from a backup withdraws what followed it. They held apart from that. |
+| **Broken** on `99fe9464`, and not played again | D15 | [An honest neighbour of silent cheats is benched](bug-honest-neighbour-benched.md). It held in every run on the final commit. |
+| Held | B1 to B5, B9 to B12, B14, R2, R4, D1 to D12, D14, D23 to D25, D34, D37 | B10 to B12 only with real agents' uploads. Those of the courier held on `99fe9464`. |
+| Held | N116 to N125, N38, N46, N47, N50, N58, N86, N115 | N121 only in a second run, as told below. N125 also with a revision that changes a setting. |
+| Held in part | B8 | Only with teams, an honest coordinator and one study's own sums. No episode plays [the newcomer beside exposed sites](bug-newcomer-beside-exposed-sites.md), or another known leak. |
+| Held in part | B15, R1, D16 | [The replicas' wait for an operator](bug-power-loss-with-one-gone.md) and [a missing site of a single team](bug-required-site-missing.md) still break them, and were not counted. |
+| Held in part | B16, D13, D18, D21, D28, D30, D33, D35, D36, D38, D39, N2, N41 | Only as far as these runs touch them. No disk filled on purpose. |
+| Held on `99fe9464` only | N18 to N20, N26, N32, N42, N43 | One episode each |
+| Not checked | D17, D19, D20, D22, D26, D27, D29, D40, D41, and every other from N1 to N40 | No migration from 0.3.0 ran, and those episodes' new revisions are untried. The final commit had no disk images, five replicas or aggregators. |
+
+The project's fuller list of promises was not gone through line by line. The check has no revision of weights, no study that continues another, no `max_trainers`, and no site that turns hostile in mid-study. Its outlier's updates are 30 times as large as the others' and independent of them, so their sign does not matter.
+
+### What the twelfth check found
+
+| Fault | How it showed | Since then |
+|---|---|---|
+| **An upgraded study rejected its revision if the file also changed a setting** | Signing then named no site, and the nodes told the operator to leave out an `--expose` that had not been given. The study waited. | "revisions: name every site in an old study's first revision" fixed it, and the same steps pass on the final commit. |
+| **A restore cut latecomers into other teams** | On `f13074e8`, the sums before and after the restore isolated two sites. The manual admitted it, and [the solver](solving.md) had found it first. | It does not show on `99fe9464` or on the final commit. |
+| A `revised` line left out `teams`, where the manual said null | The checker tripped over it. | Not looked at again |
+
+### The runs of the twelfth check
+
+All ran on four to eight cores of a machine that had up to thirty times more work than cores, with an optimized debug build. Each timetable had three replicas and 19 faults of nodes.
+
+| Commit | Run | Versions | Result |
+|---|---|---|---|
+| `f13074e8` | A timetable with teams, seed 1 | 74 | **Other work filled the machine's disk.** The studies paused for 83 s, and a node that had restarted empty did not serve one version. It was not repeated with that seed. |
+| `f13074e8` | The new episodes, while they were written | | The two faults above, and faults of the check |
+| `99fe9464` | Timetables with teams and with `changing_sites`, seeds 2 and 3 | 242 and 224 | Every rule held. All 36 spoiled records were noticed. |
+| `99fe9464` | 21 older episodes | | 18 broke no rule, `false-words` showed the benched neighbour, and two are below. |
+| **`b36dfeb4`** | Timetables with teams and with `changing_sites`, seeds 4 and 5 | 273 and 206 | Every rule held. |
+| **`b36dfeb4`** | The 15 new episodes | 634 | Twelve broke no rule, two showed the known issue, and one is below. |
+
+Fifteen spoiled records for the new rules were each noticed, as were five for rules that [teams changed](changed-tests.md#the-independent-check-under-teams). Those changes have had no second reader.
+
+### Faults of the twelfth check itself
+
+The first three are still in the driver.
+
+- **`deleting-after-a-loss` could not be judged in its first run on the final commit.** The checker lacked its own copies of three versions that the rule had rightly deleted. Two were saved after it had gathered the copies. The third probably lost its file to a process id that was used twice. It was played once more, with the study paused before the gathering, and broke no rule.
+- **`backup-and-restore` fails two further rules.** The restore revokes the site again with a `still_revoked` line, but the driver looks for `revoked`, and so verifies against that site's lost receipts. Every other site's receipts verify.
+- **`key-rotation` fails its control.** A retired kit on an empty folder no longer founds a cluster, so it convinces nobody. The member that knew the new key did refuse it for that key.
+- Three new rules were first stricter than the manual, and were changed after they had failed. A float16 value may be off by a step and a half, and the runs showed 1.2. A site whose team was left out may keep newer local tensors. A `left_out` refusal needs no `left_out` line if a mate is missing.
+- The search for updates matched eight float16 values by chance, and now takes 64.
