@@ -49,3 +49,6 @@ One runner for both languages would pack better, but it would be our own code. I
 | A group of three for the scenarios, each of which asks for two threads | Those threads count against the group, so one scenario ran at a time. |
 | `nproc` for the number of jobs | It answers with `OMP_NUM_THREADS`, so one test ran at a time wherever that is set to 1. The former Makefile had the same fault. |
 | pytest's `tmp_path_retention_policy = "none"` beside `--basetemp` | It deleted no test's folder, and 45 GB filled the disk. `"failed"` deletes each as its test passes. |
+
+**The aim was missed.** From a fresh clone of `1a93f7ee`, one run took 19 min 37 s and 489 minutes of processor time, with the promises' check beside it for its first five minutes. cargo-nextest was already installed, and compiling it adds about seven minutes of processor time.
+The build ended after 5.4 minutes and the installs after 6.6. The 1,632 Python tests then took 10.1 minutes, and the 2,608 Rust tests beside them 13.1. That much work needs 15.3 minutes of 32 cores, so a better schedule alone cannot reach 14. The seeds and the build must get cheaper.
