@@ -81,7 +81,7 @@ fn why_aborted(reason: AbortReason) -> &'static str {
     }
 }
 
-fn why_withdrawn(cause: WithdrawalCause) -> &'static str {
+pub(crate) fn why_withdrawn(cause: WithdrawalCause) -> &'static str {
     match cause {
         WithdrawalCause::TrainerFailed => {
             "after a failure of the trainer, which the site's own log describes"
