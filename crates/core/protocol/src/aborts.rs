@@ -59,6 +59,9 @@ fn why_aborted(reason: AbortReason) -> &'static str {
         AbortReason::Recalibrate => "its encoding did not fit the updates",
         AbortReason::Garbage => "its sum did not match what the sites had committed to",
         AbortReason::RejectedByValidation => "the validation command rejected its model",
+        AbortReason::SiteReturned => {
+            "a site that had restarted was let back in, which cost no other its training"
+        }
         AbortReason::Revised => "it waited for a site that a revision has taken out of the study",
         AbortReason::SiteShutOut => "one of its sites was revoked or convicted before its sum was opened",
         AbortReason::SomeIdle => {

@@ -106,6 +106,8 @@ pub enum AbortReason {
     SomeIdle,
     /// The round waited for a site that a revision takes out of the study.
     Revised,
+    /// A site has restarted, and can still deliver in time. The next attempt lets it in, and nobody else trains again.
+    SiteReturned,
 }
 
 /// The body of every error response, as `application/problem+json`.

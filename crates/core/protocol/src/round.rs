@@ -14,7 +14,7 @@ use wardround_secagg::{
     Secret, Share, ShareKey,
 };
 
-use crate::{Charter, Origin, Return, Version};
+use crate::{Charter, Origin, Return, Training, UpdateId, Version};
 
 /// One round of one study. Each study numbers its rounds from 1, so a number alone names no round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -58,6 +58,8 @@ pub struct Invitation {
     pub is_scoring: bool,
     /// The best version so far, with which each site compares `base` for its vote.
     pub best: Option<Version>,
+    /// A site that has an update from this training sends it again, and does not call its trainer.
+    pub training: Training,
 }
 
 impl Invitation {
@@ -118,6 +120,8 @@ pub struct Dealing {
     pub terms: DealTerms,
     /// With differential privacy: the digest of the site's commitments to its noise, made before the rotation is known.
     pub noise: Option<NoisePledge>,
+    /// The update that these secrets will mask.
+    pub update: UpdateId,
 }
 
 /// A dealing with its encrypted shares, by holder index.
@@ -266,6 +270,30 @@ impl WithdrawalCause {
 impl Invitation {
     pub fn digest(&self) -> Digest {
         Digest::of_value("wardround invitation v3", self)
+    }
+
+    /// The digest of all that an update depends on, but for its site's team and weight. It is the same in every attempt
+    /// with one training.
+    pub fn training_inputs(&self) -> Digest {
+        let Self {
+            charter,
+            base,
+            expected_training_ms,
+            trainer_settings,
+            contested_tensor,
+            returns,
+            local_from,
+            is_scoring,
+            best,
+            round: _,
+            training: _,
+            quorum: _,
+            teams: _,
+            idle_sites: _,
+            extension_ms: _,
+        } = self;
+        let task = (charter, base, expected_training_ms, trainer_settings, is_scoring);
+        Digest::of_value("wardround training inputs v1", &(task, contested_tensor, returns, local_from, best))
     }
 }
 

@@ -131,6 +131,8 @@ pub struct SiteEvents {
     pub model: Option<Enclosed>,
     /// It comes with an invitation, if the study has local tensors.
     pub kept_versions: Option<KeptVersions>,
+    /// Every [training](crate::Training) with a lower number is over, so a site need not keep its update. 0 says nothing.
+    pub oldest_training: u64,
 }
 
 /// The way to an invitation's base version. The site checks it against that version's hash, as it does a download.
@@ -173,6 +175,7 @@ impl SiteEvents {
             leader: None,
             model: None,
             kept_versions: None,
+            oldest_training: 0,
         }
     }
 }

@@ -98,6 +98,7 @@ fn vectors() -> BTreeMap<&'static str, String> {
         returns: Vec::new(),
         is_scoring: false,
         best: None,
+        training: wardround_protocol::Training::new(ROUND),
     };
     let context = Context {
         study,
@@ -188,6 +189,7 @@ impl Site {
             weight: 100,
             terms,
             noise: None,
+            update: wardround_protocol::UpdateId { training: ROUND, tag: 0 },
         };
         Deal { dealing: self.key.sign(dealing), encrypted_shares }
     }

@@ -37,6 +37,7 @@ fn settings(invitation: &Invitation) -> [(&'static str, String); 3] {
         returns: _,
         is_scoring: _,
         best: _,
+        training: _,
         extension_ms: _,
         quorum,
         expected_training_ms,

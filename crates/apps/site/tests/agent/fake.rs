@@ -138,7 +138,7 @@ impl Cluster {
     ) -> Receipt {
         let mut state = self.state();
         let seq = state.audit.len() as u64;
-        let event = Event::Accepted { round, site, weight: 10, context, hash, signature };
+        let event = Event::Accepted { round, site, weight: 10, context, hash, signature, update: Some(0) };
         let line =
             Line { seq, at: Time(0), study: "sepsis".parse().ok(), event, authorship: None, salt: None }
                 .to_json();
@@ -245,6 +245,7 @@ impl Link for FakeNode {
             leader: None,
             model: None,
             kept_versions: None,
+            oldest_training: 0,
         })
     }
 

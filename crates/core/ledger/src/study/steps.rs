@@ -8,7 +8,7 @@ use wardround_identity::{Digest, Name};
 use wardround_model::{Metrics, Vote};
 use wardround_plan::RepeatCause;
 use wardround_protocol::{
-    AbortReason, Event, Invitation, Refusal, SiteMessage, Stage, Upload, WithdrawalCause,
+    AbortReason, Event, Invitation, Refusal, SiteMessage, Stage, Training, Upload, WithdrawalCause,
 };
 
 use super::Study;
@@ -251,6 +251,7 @@ impl Study {
             local_from: self.local_tensors.origins().to_vec(),
             is_scoring: self.is_scoring(),
             best: self.choice.rival(&self.versions).and_then(|best| self.version(best.version)),
+            training: Training::new(round),
         }
     }
 

@@ -82,8 +82,21 @@ impl Round {
             .map_err(|_| Misbehaviour::UnusableCommittee)?;
         let (mask_key, weight) = (secrets.mask_key(), turn.write_ahead.weight);
         let (committee, possession) = (checked.digest, secrets.prove_mask_key(binding.as_bytes()));
-        let dealing =
-            Dealing { study, round, site, signer, committee, mask_key, possession, weight, noise, terms };
+        let update =
+            wardround_protocol::UpdateId { training: self.invited.invitation().training.number, tag: 0 };
+        let dealing = Dealing {
+            study,
+            round,
+            site,
+            signer,
+            committee,
+            mask_key,
+            possession,
+            weight,
+            noise,
+            terms,
+            update,
+        };
         Ok(Deal { dealing: turn.me.key.sign(dealing), encrypted_shares })
     }
 }

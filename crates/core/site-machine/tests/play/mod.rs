@@ -140,6 +140,7 @@ impl Play {
             returns: Vec::new(),
             is_scoring: false,
             best: None,
+            training: Training::new(ROUND),
         };
         let approved = invitation.charter.body.digest();
         let sites = kits.iter().map(|kit| boot(kit, approved, Memory::default(), 10)).collect();
@@ -501,6 +502,7 @@ pub fn site_events(cursor: Cursor, events: impl Into<Vec<SiteEvent>>) -> Input {
         leader: None,
         model: None,
         kept_versions: None,
+        oldest_training: 0,
     })
 }
 

@@ -154,6 +154,7 @@ impl Round {
             | AbortReason::SharesLost
             | AbortReason::SiteShutOut
             | AbortReason::Revised
+            | AbortReason::SiteReturned
             | AbortReason::Operator => Ok(()),
         }
     }

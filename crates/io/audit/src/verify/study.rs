@@ -148,7 +148,7 @@ impl Study {
                 }
                 self.restore(version, from_version, hash, signature, root_key)?
             }
-            Event::Invited { round, base_version, quorum, sites } => {
+            Event::Invited { round, base_version, quorum, sites, .. } => {
                 self.awaits_vote = None;
                 self.invite(round, base_version, quorum, sites.clone(), line.seq, roster)?;
                 self.teams.check_whole(&sites, quorum, &self.charter)?;
@@ -163,7 +163,7 @@ impl Study {
                 self.teams.add(teams, from_study, &self.charter)?
             }
             Event::CohortFormed { round, context, .. } => self.round(round)?.form(context)?,
-            Event::Accepted { round, site, weight, context, hash, signature } => {
+            Event::Accepted { round, site, weight, context, hash, signature, .. } => {
                 let upload =
                     Signed { body: Upload { study: self.digest, round, site, context, hash }, signature };
                 roster.authorize(&upload, line.at)?;

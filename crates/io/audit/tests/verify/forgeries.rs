@@ -51,7 +51,7 @@ fn only_a_site_in_good_standing_is_accepted() {
     });
     rejected("1 accept a", Flaw::NotInvited(name("a")), |story| {
         *story.event("1 invite") =
-            Event::Invited { round: 1, base_version: 0, quorum: 3, sites: names("b c d") };
+            Event::Invited { round: 1, base_version: 0, quorum: 3, sites: names("b c d"), training: None };
     });
 }
 

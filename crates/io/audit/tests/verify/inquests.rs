@@ -193,6 +193,7 @@ fn a_key_that_a_site_has_replaced_cannot_convict_it_in_a_later_round() {
             possession: secrets.prove_mask_key(&[0; 32]),
             weight: 1,
             noise: None,
+            update: wardround_protocol::UpdateId { training: 1, tag: 0 },
             terms,
         };
         let (old, offence) =
@@ -227,6 +228,7 @@ fn a_conviction_needs_evidence_and_lasts_until_an_operator_ends_it() {
             possession,
             weight: 1,
             noise: None,
+            update: wardround_protocol::UpdateId { training: 1, tag: 0 },
             terms,
         };
         let (membership, offence) =

@@ -82,7 +82,7 @@ fn long_charter() -> Charter {
 fn round_events(round: u64, sites: &[String]) -> Vec<Event> {
     let (all, context) = (sites.join(" "), context(round));
     let mut events = vec![
-        Event::Invited { round, base_version: round - 1, quorum: SITES, sites: names(&all) },
+        Event::Invited { round, base_version: round - 1, quorum: SITES, sites: names(&all), training: None },
         Event::CohortFormed { round, context, sites: SITES, holders: 128, threshold: 72, neighbours: 48 },
     ];
     let study = long_charter().digest();

@@ -137,6 +137,7 @@ impl Attempts {
             | AbortReason::RejectedByValidation
             | AbortReason::SiteShutOut
             | AbortReason::Revised
+            | AbortReason::SiteReturned
             | AbortReason::Operator => Vec::new(),
         };
         for site in culprits {

@@ -115,6 +115,7 @@ impl Rounds {
             base_version: invitation.base.number,
             quorum: invitation.quorum,
             sites: sites.iter().cloned().collect(),
+            training: Some(invitation.training.number).filter(|&first| first < invitation.round),
         });
         self.open = Some(Round::new(invitation, self.deadline.beyond_quorum, sites, audit));
     }

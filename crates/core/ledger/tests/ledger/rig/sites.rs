@@ -71,6 +71,10 @@ impl Rig {
             weight: self.ledger.study().unwrap().teams().weight_of(&name(site)).unwrap_or(WEIGHT),
             terms,
             noise: None,
+            update: wardround_protocol::UpdateId {
+                training: self.ledger.round().map_or(round, |it| it.invitation().training.number),
+                tag: 0,
+            },
         };
         edit(&mut dealing);
         Deal { dealing: self.key(site).sign(dealing), encrypted_shares }
