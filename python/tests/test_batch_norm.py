@@ -21,8 +21,7 @@ VARIANCE = "3"
 def test_a_flower_clients_numbered_variances_are_the_plain_mean(model, optimizer):
     wardround.flower.save_model(Client(), model)
     keys = {"rounds": ROUNDS, "optimizer": {"name": optimizer}}
-    if optimizer != "FedAvg":
-        keys["buffers"] = ["2", VARIANCE]
+    keys |= {"running_variances": [VARIANCE]} if optimizer == "FedAvg" else {"buffers": ["2", VARIANCE]}
     limits = {"max_abs_update": {"default": 1.0, "2": 1e3, VARIANCE: 1e5, "4": 10}}
     mean = np.mean([Client(site).records.double().var(0).numpy() for site in range(SITES)], axis=0)
     with Cluster(model.parent, study.write(model.parent, SMALLEST_STUDY | keys | limits), SITES) as cluster:

@@ -29,7 +29,7 @@ impl Base {
         let names = Vec::from_iter(tensors.iter().filter(is_buffer).map(|it| &it.name));
         let text = serde_json::to_string(&names).expect("names are text");
         let noted = if patterns.is_empty() { self } else { self.with_metadata(BUFFERS_KEY, text)? };
-        noted.without_statistics_among_parameters().map(Ok)
+        noted.without_guessed_statistics().map(Ok)
     }
 
     /// The floating-point tensors of this view of which neither the file nor the name of a running statistic says whether

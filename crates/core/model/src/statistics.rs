@@ -25,15 +25,20 @@ pub(crate) enum Floor {
 
 impl Base {
     /// Notes that of the vectors which may be running variances, just those with these `names` are. The inner error is a
-    /// name that no vector without negative values has.
-    pub fn with_variances(self, names: &[String]) -> Result<Result<Self, &str>, BaseError> {
+    /// name that no vector without negative values has. Unless the study `names_its_means`, their places suggest those.
+    pub fn with_variances(
+        self,
+        names: &[String],
+        names_its_means: bool,
+    ) -> Result<Result<Self, &str>, BaseError> {
         let mut notes = self.stated_or_found()?;
         notes.retain(|_, note| *note != Statistic::PossibleVariance);
         for name in names {
             let fits = |it: &&Tensor| is_vector(it) && self.all(it, |value| value >= 0.0);
             let Some(variance) = self.tensor(name).filter(fits) else { return Ok(Err(name)) };
             // Frameworks list a layer's running mean just before its variance.
-            if let Some(mean) = neighbour(self.layout(), name, -1).filter(|it| it.shape == variance.shape) {
+            let mean = neighbour(self.layout(), name, -1).filter(|it| it.shape == variance.shape);
+            if let Some(mean) = mean.filter(|_| !names_its_means) {
                 notes.entry(mean.name.clone()).or_insert(Statistic::Mean);
             }
             notes.insert(name.clone(), Statistic::Variance);
@@ -65,28 +70,43 @@ impl Base {
         if notes == self.notes() { Ok(self) } else { self.with_notes(&notes) }
     }
 
-    /// Drops what shapes and values suggest of the tensors that are no buffers, once the study has declared all of those.
-    pub(crate) fn without_statistics_among_parameters(self) -> Result<Self, BaseError> {
-        let mut notes = self.stated_or_found()?;
+    /// Drops what shapes and values suggest, once the study has declared all its buffers. Those among them that look like
+    /// variances stay possible ones, which is right for either kind.
+    pub(crate) fn without_guessed_statistics(self) -> Result<Self, BaseError> {
+        let (found, is_stated) = (self.stated_or_found()?, self.states_its_statistics()?);
         self.check_reads()?;
-        let (found, is_stated) = (notes.len(), self.metadata(STATISTICS_KEY)?.is_some());
-        notes.retain(|name, note| {
-            is_stated && *note != Statistic::PossibleVariance
-                || self.tensor(name).is_some_and(|it| it.is_buffer)
-        });
-        if notes.len() == found { Ok(self) } else { self.with_notes(&notes) }
+        let kept = |(name, &note): (&String, &Statistic)| {
+            let note = match (note, self.tensor(name)?.is_buffer) {
+                (Statistic::Mean | Statistic::Variance, _) if is_stated => note,
+                (Statistic::Variance | Statistic::PossibleVariance, true) => Statistic::PossibleVariance,
+                _ => return None,
+            };
+            Some((name.clone(), note))
+        };
+        let notes = BTreeMap::from_iter(found.iter().filter_map(kept));
+        if notes == found { Ok(self) } else { self.with_notes(&notes) }
+    }
+
+    /// Whether the header says which tensors are running statistics, so that nothing is looked for.
+    pub fn states_its_statistics(&self) -> Result<bool, BaseError> {
+        Ok(self.metadata(STATISTICS_KEY)?.is_some())
+    }
+
+    /// Whether the file says that any of its tensors is trained, as it does if `save_model` has seen the network.
+    pub fn notes_parameters(&self) -> Result<bool, BaseError> {
+        Ok(!self.noted_parameters()?.is_empty())
     }
 
     /// The counters of batches that follow the variances of numbered layers. Their names do not show what they are.
     pub fn numbered_counters(&self) -> impl Iterator<Item = &Tensor> {
-        let variances = self.layout().tensors().iter().filter(|it| it.noted == Some(Statistic::Variance));
-        variances
+        let is_variance = |it: &&Tensor| it.needs_exact_elements() && it.noted.is_some() && !it.is_trained();
+        (self.layout().tensors().iter().filter(is_variance))
             .filter_map(|variance| neighbour(self.layout(), &variance.name, 1))
             .filter(|it| is_counter(it))
     }
 
     fn stated_or_found(&self) -> Result<BTreeMap<String, Statistic>, BaseError> {
-        if self.metadata(STATISTICS_KEY)?.is_some() {
+        if self.states_its_statistics()? {
             return Ok(self.notes());
         }
         let (parameters, mut found) = (self.noted_parameters()?, find(self));
@@ -160,6 +180,23 @@ impl Layout {
             .or_else(|| neighbour(self, variance, -1).filter(|_| ends_a_layer(self, tensor)))
             .filter(|it| it.shape == tensor.shape)?;
         Some(&mean.name)
+    }
+
+    /// The tensors that are taken for running statistics, although no framework's name for one is the last part of theirs.
+    /// A buffer that is taken for a mean is treated like any other, so it is left out. So is a noted tensor, if the notes
+    /// `are_stated` by the first model itself.
+    pub fn statistics_in_doubt(&self, are_stated: bool) -> impl Iterator<Item = &Tensor> {
+        self.real_tensors().filter(|it| it.is_variance() || it.is_statistic() && !it.is_buffer).filter(
+            move |it| it.statistic() != Some(last_part(&it.name)) && !(are_stated && it.noted.is_some()),
+        )
+    }
+
+    /// The names of the vectors that are taken for no statistic, although they are named like a variance.
+    pub fn named_like_variances(&self) -> impl Iterator<Item = &str> {
+        let plain =
+            self.real_tensors().filter(|it| is_vector(it) && !it.is_statistic() && it.noted.is_none());
+        let is_word = |word: &str| ["var", "variance"].iter().any(|it| word.eq_ignore_ascii_case(it));
+        plain.map(|it| it.name.as_str()).filter(move |name| last_part(name).split('_').any(is_word))
     }
 
     /// The names of the vectors that may be either running variances or trained.
@@ -291,6 +328,11 @@ fn neighbour<'a>(layout: &'a Layout, name: &str, offset: i64) -> Option<&'a Tens
     let (number, width) = (digits.parse::<u64>().ok()?.checked_add_signed(offset)?, digits.len());
     let names = [format!("{prefix}{number}"), format!("{prefix}{number:0width$}")];
     Some(&layout.tensors()[names.iter().find_map(|name| layout.position(name))?])
+}
+
+/// What follows the last dot or slash, without TensorFlow's `:0`.
+fn last_part(name: &str) -> &str {
+    name.trim_end_matches(":0").rsplit(['.', '/']).next().unwrap_or(name)
 }
 
 fn without_number(name: &str) -> &str {

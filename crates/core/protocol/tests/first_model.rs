@@ -266,13 +266,13 @@ fn a_numbered_counter_of_batches_needs_a_limit_before_the_study_is_signed() {
     });
     let given = Model::from_tensors(layer.chain([(Tensor::new("4", [], DType::I64), vec![0; 8])])).unwrap();
     fs::write(folder.path().join("flower"), given.bytes()).unwrap();
-    let error = first_model(folder.path(), "flower", "").unwrap_err();
+    let error = first_model(folder.path(), "flower", "running_variances = ['3']").unwrap_err();
     let advice = r#"max_abs_update = { default = 1.0, "4" = 1e6 }"#;
     assert!(error.contains(advice), "{error}");
     let path = folder.path().join("study.toml");
     fs::write(&path, fs::read_to_string(&path).unwrap().replace("max_abs_update = 1.0", advice)).unwrap();
     assert!(StudyFile::load(&path).unwrap().define(Time(0)).is_ok());
-    assert!(first_model(folder.path(), "flower", "frozen = ['4']").is_ok());
+    assert!(first_model(folder.path(), "flower", "frozen = ['4']\nrunning_variances = ['3']").is_ok());
 }
 
 /// Signs a model of these vectors, whose file has these notes. The error is the refusal.
@@ -317,8 +317,38 @@ fn under_an_optimizer_only_the_declaration_makes_a_numbered_tensor_a_statistic()
     let layer = [("0", 1.0), ("1", 0.0), ("2", 0.0), ("3", 1.0)];
     let sign = |keys: &str| sign_vectors(&layer, &[], &format!("{keys}\noptimizer.name = 'FedAvgM'"));
     assert!(sign("").unwrap_err().contains(r#"`buffers = ["2", "3"]`"#));
-    assert!(sign("buffers = ['2', '3']").unwrap().layout().variances().eq(["3"]));
+    assert!(sign("buffers = ['2', '3']").unwrap().layout().possible_variances().eq(["3"]));
+    assert!(sign("buffers = ['2']\nrunning_variances = ['3']").unwrap().layout().variances().eq(["3"]));
     assert!(sign("buffers = []").unwrap().layout().tensors().iter().all(Tensor::is_trained));
+    let named = "buffers = []\nrunning_variances = ['3']";
+    assert!(sign(named).unwrap_err().contains(r#"`running_means = ["2"]`"#));
+    assert!(sign(&format!("{named}\nrunning_means = []")).unwrap().layout().tensors()[2].is_trained());
+}
+
+#[test]
+fn no_vector_is_held_at_zero_for_its_place_or_a_part_of_its_name() {
+    // These may as well be a layer normalization, a bias and the scale of the next.
+    let layer = [("0", 1.0), ("1", 0.0), ("2", 0.0), ("3", 1.0)];
+    let variances =
+        |notes: &[_], keys| sign_vectors(&layer, notes, keys).map(|it| it.layout().variances().count());
+    for keys in ["", "running_variances = []"] {
+        assert!(variances(&[], keys).unwrap_err().contains(r#"`running_variances = ["3"]`"#));
+    }
+    assert_eq!([variances(&[], "running_variances = ['3']"), variances(&[], "buffers = []")], [Ok(1), Ok(0)]);
+    assert_eq!(variances(&[("statistics", r#"{"3": "variance"}"#)], ""), Ok(1));
+    let sign = |name| sign_vectors(&[(name, 0.0)], &[], "");
+    assert!(sign("a.log_running_var").unwrap_err().contains("rename"));
+    assert!(sign("a.running_var").is_ok() && sign("a/moving_variance:0").is_ok());
+}
+
+#[test]
+fn noise_asks_about_a_variance_that_starts_at_zero_or_has_no_mean() {
+    let noise = "privacy = { unit = 'hospital', epsilon = 8, delta = 1e-6, clip = 1.0 }";
+    for first in [0.0, 1.0] {
+        let sign = |keys: &str| sign_vectors(&[("norm/var", first)], &[], &format!("{keys}\n{noise}"));
+        assert!(sign("").unwrap_err().contains(r#"["norm/var"]"#));
+        assert!(sign("running_variances = []").is_ok());
+    }
 }
 
 #[test]

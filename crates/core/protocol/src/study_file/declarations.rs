@@ -1,10 +1,10 @@
 //! What a study file must say about its buffers and running statistics, because its result depends on that and the first
 //! model does not show it. Each refusal has the line to add.
 
-use wardround_model::{Base, BaseError, Layout};
+use wardround_model::{Base, BaseError, Layout, Tensor};
 use wardround_privacy::Unit;
 
-use super::{Definition, StudyFile};
+use super::{Definition, StudyFile, StudyFileError};
 use crate::Charter;
 
 #[derive(Debug, thiserror::Error)]
@@ -36,6 +36,19 @@ pub enum Undeclared {
          `frozen = {0:?}`. Group normalization has no such statistics"
     )]
     NoisyVariances(Vec<String>),
+    #[error(
+        "going by their places or a part of their names, these look like running variances of batch normalization, which \
+         are never let below zero: {guessed:?}. If they are, confirm it at the top of the study file with \
+         `running_variances = {line:?}`. If one is not, name all the tensors that are not trained with `buffers = [...]`, and \
+         rename any whose name contains `running_var` or `moving_variance`"
+    )]
+    GuessedVariances { guessed: Vec<String>, line: Vec<String> },
+    #[error(
+        "going by their places or a part of their names, these look like running means, which this study's optimizer would \
+         not step: {guessed:?}. If they are, confirm it at the top of the study file with `running_means = {line:?}`. If one \
+         is trained, write that line without it, and rename it if its name contains `running_mean` or `moving_mean`"
+    )]
+    GuessedMeans { guessed: Vec<String>, line: Vec<String> },
     #[error("cannot read the first model: {0}")]
     Unreadable(#[from] BaseError),
 }
@@ -44,11 +57,34 @@ pub enum Undeclared {
 const MOST_LISTED: usize = 40;
 
 impl StudyFile {
-    pub(super) fn check_declarations(&self, study: &Definition) -> Result<(), Undeclared> {
+    pub(super) fn check_declarations(&self, study: &Definition) -> Result<(), StudyFileError> {
         let Definition { charter, first_model, .. } = study;
         let averaged = first_model.clone().only(|tensor| charter.tensors.is_averaged(tensor));
         self.check_buffers(charter, &averaged, first_model.layout())?;
-        self.check_variances(charter, averaged.layout(), first_model.layout())
+        self.check_variances(charter, averaged.layout(), first_model.layout())?;
+        let is_stated = self.first_model()?.states_its_statistics().map_err(Undeclared::from)?;
+        Ok(self.check_guesses(charter, averaged.layout(), is_stated)?)
+    }
+
+    /// A tensor counts as a running statistic only on the word of its framework, of the study file, or of a first model that
+    /// `is_stated` to have such notes. A mean needs no word unless an optimizer would pass it over.
+    fn check_guesses(&self, charter: &Charter, averaged: &Layout, is_stated: bool) -> Result<(), Undeclared> {
+        let in_doubt = || averaged.statistics_in_doubt(is_stated);
+        let unconfirmed = |guessed: Vec<&Tensor>, named: &Option<Vec<String>>| {
+            let named = named.clone().unwrap_or_default();
+            let guessed = guessed.into_iter().map(|it| it.name.clone());
+            let guessed = Vec::from_iter(guessed.filter(|name| !named.contains(name)));
+            (!guessed.is_empty()).then(|| ([named, guessed.clone()].concat(), guessed))
+        };
+        let variances = in_doubt().filter(|it| it.is_variance()).collect();
+        if let Some((line, guessed)) = unconfirmed(variances, &self.running_variances) {
+            return Err(Undeclared::GuessedVariances { guessed, line });
+        }
+        let means = in_doubt().filter(|it| !it.is_variance() && charter.has_server_optimizer());
+        match unconfirmed(means.collect(), &self.running_means) {
+            Some((line, guessed)) => Err(Undeclared::GuessedMeans { guessed, line }),
+            None => Ok(()),
+        }
     }
 
     fn check_buffers(&self, charter: &Charter, averaged: &Base, whole: &Layout) -> Result<(), Undeclared> {
@@ -86,7 +122,8 @@ impl StudyFile {
         let may_be_blurred =
             |name| whole.position(name).is_some_and(|at| charter.blur().may_apply_to(&whole.tensors()[at]));
         let is_at_risk = |&name: &_| charter.privacy.is_some() || may_be_blurred(name);
-        let possible = Vec::from_iter(averaged.possible_variances().filter(is_at_risk));
+        let by_name = averaged.named_like_variances().filter(|_| self.running_variances.is_none());
+        let possible = Vec::from_iter(averaged.possible_variances().chain(by_name).filter(is_at_risk));
         if !possible.is_empty() {
             let variances =
                 Vec::from_iter(possible.iter().copied().filter(|it| whole.likely_mean_of(it).is_some()));

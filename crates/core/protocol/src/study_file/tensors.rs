@@ -168,7 +168,12 @@ impl StudyFile {
         };
         let model = match &self.running_variances {
             Some(names) => {
-                model.with_variances(names)?.map_err(|name| BadTensors::NoVariance(name.into()))?
+                // Signed study files from before `buffers` have had both their means and those that the places suggest.
+                let names_its_means =
+                    self.running_means.is_some() && (self.buffers.is_some() || model.notes_parameters()?);
+                model
+                    .with_variances(names, names_its_means)?
+                    .map_err(|name| BadTensors::NoVariance(name.into()))?
             }
             None => model,
         };
