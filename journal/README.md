@@ -628,12 +628,13 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A target takes no notice of a scoring round or of going back, and settings lose their order](bug-small-faults-of-the-clients.md)
 - [A blurred loss can be further off than its stated error](bug-blurred-loss.md)
 - [Blurred counts and rates had no stated error](bug-blurred-counts.md)
+- [A restart resets the schedule of a FLARE script that is launched once, and a Flower client's kept state](bug-restart-resets-a-clients-state.md)
+- [Signing took tensors for running statistics by their places or a part of their names](bug-guessed-statistics.md)
 
 ## Bugs that are open
 
 [The README](../README.md#known-issues) sorts these by the harm that they do.
 
-- [A restart resets the schedule of a FLARE script that is launched once, and a Flower client's kept state](bug-restart-resets-a-clients-state.md)
 - [A confined trainer keeps the network, its user's other rights and copies of the kit](bug-trainer-keeps-rights.md)
 - [A contested tensor names the honest site whose update differs](bug-contested-tensor.md)
 - [A copy of a state folder and its kit gives the round's update](bug-state-folder-shows-update.md)

@@ -38,6 +38,6 @@ The seeds change when the loop begins, so a split that was drawn before it stays
 
 Passing on `total_rounds` was not enough for `--launch-once`. On real nodes a round was repeated, so the script trained four times for a schedule of three. The adapter now answers a repeat with the script's last result. It does so only three times, since that result may be why the round fails.
 
-With `--launch-once` or `--state keep`, [a restart still loses the state](bug-restart-resets-a-clients-state.md).
+With `--launch-once` or `--state keep`, [a restart still lost the state](bug-restart-resets-a-clients-state.md), and the fix for that also changed the rule for repeats.
 
 **The tests** are in [`test_framework_facts.py`](../python/tests/test_framework_facts.py).

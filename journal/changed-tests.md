@@ -1942,3 +1942,12 @@ It read only the names in the ledger's `choosing.rs`, `test_votes.py` and `test_
 | The seed that stalled, the silent cheat, the upgrade's revision, the refusing policy and `watched.py` | They are as strict or stricter. |
 | The other tests of votes | They are looser only because [votes](votes-for-the-best.md) replaced the ranking, so that two losers are not compared after going back. The patience and the kept versions are checked as before. |
 | The adapters, ranks, batch norms and checkpoints | Yes, under the new declarations. Several expected failures now demand a refusal. That training's figures are not pooled with validation's is now tested at one site, and no longer in a running study. |
+
+## A client's state, and guessed statistics
+
+These have had no second reader yet.
+
+- `test_a_script_that_is_launched_once_goes_on_with_its_schedule_after_a_restart` was an expected failure that demanded the rates 4, 2 and 1 from a script's own variable. That script is now refused, which `test_client_state.py` demands. It demands those rates from a script that is declared restartable.
+- `test_a_round_that_keeps_failing_or_has_other_settings_is_trained_again` now passes `--restartable`. Without it, training again was a wrong result, and two new tests demand the old answer or a refusal.
+- `under_an_optimizer_only_the_declaration_makes_a_numbered_tensor_a_statistic` expected a declared buffer to be taken for a variance by its place. It now expects a possible variance, and a variance once it is named.
+- `test_a_flower_clients_numbered_variances_are_the_plain_mean` and `a_numbered_counter_of_batches_needs_a_limit_before_the_study_is_signed` add the line `running_variances` that signing now asks for. Their checks are the same.

@@ -10,7 +10,6 @@ import pytest
 import wardround
 from agent import Agent
 from alliance import SMALLEST_STUDY
-from known_issue import known_issue, promise
 from test_other_clients import FLOWER_APP, flare_site
 
 NOTE = "import json, sys\nnote = lambda it: print(json.dumps(it), file=open(sys.argv[-1], 'a'), flush=True)\n"
@@ -20,6 +19,7 @@ NOTE = "import json, sys\nnote = lambda it: print(json.dumps(it), file=open(sys.
 def desk(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     monkeypatch.setenv("HF_HUB_OFFLINE", "1")
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
 
 
 def notes() -> list:
@@ -157,19 +157,9 @@ def test_it_runs_as_it_is_declared_to(frameworks_python, model, option, rates):
     assert notes() == rates
 
 
-@known_issue("restart-resets-a-clients-state")
-def test_a_script_that_is_launched_once_goes_on_with_its_schedule_after_a_restart(
-    frameworks_python, model, capfd
-):
-    for versions in (0, 1), (2,):
-        with site(loop("rate = 8", "rate /= 2; note(rate)"), frameworks_python, "--launch-once") as agent:
-            play(agent, model, versions)
-    assert "so the variable `rate` has begun anew" in capfd.readouterr().err
-    promise(notes() == [4, 2, 1], f"the rates were {notes()}")
-
-
 def test_a_round_that_keeps_failing_or_has_other_settings_is_trained_again(frameworks_python, model):
-    with site(loop("rate = 8", "rate /= 2; note(rate)"), frameworks_python, "--launch-once") as agent:
+    options = "--launch-once", "--restartable"
+    with site(loop("rate = 8", "rate /= 2; note(rate)"), frameworks_python, *options) as agent:
         play(agent, model, versions=[0] * 5)
         agent.give(model, {"epochs": 2}, version=0, rounds=3)
         agent.update()

@@ -42,14 +42,6 @@ def site_name() -> str | None:
     return os.environ.get("WARDROUND_SITE")
 
 
-def require_a_lasting_process(option: str) -> None:
-    if "WARDROUND_STOPS_BETWEEN_ROUNDS" in os.environ:
-        raise UnsupportedError(
-            f"{option} needs a process that lasts, and this agent stops its trainer between rounds; "
-            "give this study an agent of its own, with `wardround site --study NAME`"
-        )
-
-
 def pass_on(task: Task, metrics: Mapping[str, Any], records: int | None, used: Collection[str]) -> None:
     """Reports the metrics that the study names, and logs the names of all but those `used` otherwise.
 

@@ -78,6 +78,8 @@ def _next_task(source: _Source, samples: int, sharded: bool) -> Task | None:
     task = Task(turn, model, study, version, round, settings, deadline, privacy, metrics, samples, sums)
     task.pooled = pooled_from(model.pooled)
     task.rounds = message.get("rounds", task.rounds)
+    task._last_counted = message.get("last_counted", task._last_counted)
+    task._returns = message.get("returns", [])
     task.scoring = message.get("scoring", False)
     task._adds_up_ranks = sharded and turn.has_ranks
     task._rank = source.rank if isinstance(source, OtherRank) else 0

@@ -17,12 +17,13 @@ import sys
 from collections.abc import Sequence
 from pathlib import Path
 
-from .._adapting import Trial, UnsupportedError, require_a_lasting_process
+from .._adapting import Trial, UnsupportedError
 from .._adapting import site_name as name_in_kit
 from .._connect import connect
 from .._link import has_agent
 from .._turns import nameless_file
 from ._api import ClientAPI, Options
+from ._lasting import LastingScript
 
 __all__ = ["UnsupportedError", "run"]
 
@@ -37,6 +38,7 @@ def run(
     params: str | None = None,
     loss: str | None = None,
     launch_once: bool | None = None,
+    restartable: bool = False,
 ) -> None:
     """Runs `script` as `__main__` in each round, until the study ends.
 
@@ -46,11 +48,18 @@ def run(
 
     If `launch_once` is true, one run of the script serves all rounds. If it is false, each round has its own.
     So it has by default, but a script that would lose a schedule or its place in the records is then refused.
+    So is one that is launched once, after a restart or when the study goes back, unless it is `restartable`.
+    That declares that its state follows from the round's number, or may begin anew.
     """
     if not os.path.isfile(script):
         raise FileNotFoundError(f"there is no script {script}")
-    if launch_once:
-        require_a_lasting_process("--launch-once")
+    if restartable and not launch_once:
+        raise UnsupportedError("--restartable is for a script that keeps running; add --launch-once")
+    if launch_once and not restartable and "WARDROUND_STOPS_BETWEEN_ROUNDS" in os.environ:
+        raise UnsupportedError(
+            "--launch-once needs a process that lasts, and this agent stops its trainer between rounds; "
+            "give this study an agent of its own, with `wardround site --study NAME`"
+        )
     sys.argv = [os.path.abspath(script), *arguments]
     sys.path.insert(0, os.path.dirname(sys.argv[0]))
     if trial := Trial.find():
@@ -62,7 +71,8 @@ def run(
     is_first = True
     if launch_once or not has_agent():
         tasks = connect(samples=samples, sharded=False)
-        while ClientAPI(tasks, options).run_script(is_first):
+        lasting = LastingScript(restartable) if launch_once else None
+        while ClientAPI(tasks, options, lasting).run_script(is_first):
             is_first = False
     else:
         while _play_in_new_process(options, is_first):

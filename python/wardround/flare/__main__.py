@@ -38,6 +38,12 @@ def main() -> None:
         dest="launch_once",
         help="start the script in each round, even though its schedules and counters then begin anew",
     )
+    parser.add_argument(
+        "--restartable",
+        action="store_true",
+        help="with --launch-once: declare that the script's state follows from the round's number or may "
+        "begin anew, so that it goes on after a restart and when the study goes back",
+    )
     parser.add_argument("script")
     parser.add_argument("arguments", nargs=argparse.REMAINDER, help="passed to the script")
     run(**vars(parser.parse_args()))

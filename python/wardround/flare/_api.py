@@ -2,8 +2,6 @@
 
 from __future__ import annotations
 
-import copy
-import hashlib
 import runpy
 import sys
 from collections.abc import Callable, Iterator, Mapping
@@ -19,13 +17,11 @@ from nvflare.fuel.data_event.data_bus import DataBus
 from .._adapting import UnsupportedError, pass_on, warn_of_missing_metrics, warn_once
 from .._seeds import draw_new_seeds, find_generators
 from .._task import Task
-from .._tensors import is_torch
 from . import _carried, _params
+from ._lasting import LastingScript
 
 # By FLARE's convention, `metrics` are about the model that was received. A plain `loss` often is not.
 _LOSSES = ("val_loss", "eval_loss")
-# The answer itself may be why the round is repeated, so the script then trains again.
-_MOST_REPEATS = 3
 _LAUNCH_ONCE = (
     "Add --launch-once to keep the script running, as FLARE does. That also keeps its optimizer, which a "
     "dishonest coordinator could spoil"
@@ -44,28 +40,16 @@ class Options:
     launch_once: bool | None
 
 
-@dataclass
-class _Answer:
-    """What a script that is launched once has last sent."""
-
-    version: int
-    given: bytes
-    weights: dict[str, Any]
-    metrics: Any
-    repeats: int = 0
-
-
 class ClientAPI(InProcessClientAPI):  # type: ignore[misc]
     """`flare.init()` accepts only a subclass of this base."""
 
-    def __init__(self, tasks: Iterator[Task], options: Options) -> None:
-        self._tasks, self._options = tasks, options
+    def __init__(self, tasks: Iterator[Task], options: Options, lasting: LastingScript | None = None) -> None:
+        self._tasks, self._options, self._lasting = tasks, options, lasting
         self._has_begun = self._has_sent = self._is_study_over = False
         self._task: Task | None = None
         self._study: str | None = None
         self._received: FLModel | None = None
         self._first_step = 0
-        self._last: _Answer | None = None
 
     def run_script(self, is_first: bool) -> bool:
         """Runs the script in `sys.argv`, and returns whether the study goes on."""
@@ -131,8 +115,8 @@ class ClientAPI(InProcessClientAPI):  # type: ignore[misc]
             if self._options.launch_once:
                 self._warn_of_restart(_carried.schedules())
         weights = _params.new_weights(task, model.params, are_steps=model.params_type == ParamsType.DIFF)
-        if self._options.launch_once:
-            self._last = _Answer(task.version, _digest(task), _copied(weights), _copied(model.metrics))
+        if self._lasting:
+            self._lasting.note(task, weights, model.metrics)
         self._answer(task, weights, model.metrics)
         self._has_sent = True
         self._task = self._received = None
@@ -206,14 +190,15 @@ class ClientAPI(InProcessClientAPI):  # type: ignore[misc]
         return self._task
 
     def _is_for_the_script(self, task: Task) -> bool:
-        """FLARE never repeats a round. A script that trained again would take its schedule past its end."""
-        last = self._last
-        if last and last.given == _digest(task) and last.repeats < _MOST_REPEATS:
-            last.repeats += 1
-            self._answer(task, last.weights, last.metrics)
-        elif last and task.scoring and task.version <= last.version:
+        """Answers those tasks itself that would have a script which is launched once train twice."""
+        if not (lasting := self._lasting):
+            return True
+        if answer := lasting.earlier_answer(task):
+            self._answer(task, answer.weights, answer.metrics)
+        elif task.scoring and lasting.has_passed(task):
             task.submit()
         else:
+            lasting.check(task)
             return True
         return False
 
@@ -272,21 +257,6 @@ class ClientAPI(InProcessClientAPI):  # type: ignore[misc]
 
     def _late_facts(self) -> dict[str, Callable[[], str]]:
         return {"job_id": self.get_job_id, "site_name": self.get_site_name}
-
-
-def _digest(task: Task) -> bytes:
-    """Of all that the script is given and that can change."""
-    digest = hashlib.sha256(repr((task.version, task.rounds, task.settings)).encode())
-    for _, tensor in sorted(task._model.unfrozen().items()):
-        digest.update(tensor.reshape(-1).view("u1").data)
-    return digest.digest()
-
-
-def _copied(values: Any) -> Any:
-    """The script may change its own afterwards. Tensors that share memory still do."""
-    if not isinstance(values, Mapping):
-        return values
-    return copy.deepcopy({name: it.detach() if is_torch(it) else it for name, it in values.items()})
 
 
 class _Facts(dict[str, Any]):

@@ -14,7 +14,7 @@ from collections.abc import Callable, Mapping, Sequence
 from typing import Any, Literal
 
 from .. import _file
-from .._adapting import UnsupportedError, require_a_lasting_process
+from .._adapting import UnsupportedError
 from .._connect import connect
 from ._common import Options, is_a
 from ._numpy_client import NumPyClient, NumPyClientAdapter
@@ -32,6 +32,7 @@ def run(
     evaluate: bool = True,
     loss: str | None = None,
     state: Literal["keep", "forget"] | None = None,
+    state_folder: str | os.PathLike[str] | None = None,
     any_count: bool = False,
 ) -> None:
     """In each round, has the client evaluate the model and then train it, until the study ends.
@@ -46,19 +47,16 @@ def run(
 
     Each message's config holds the study's settings, the round's number from 1, and `time_left` if the round
     sets a time. `context.node_config` is `node_config`. `context.run_config` is `run_config`, with the
-    study's settings laid over it. A client that uses `context.state` needs `state`: "keep" carries it into
-    the next round, and "forget" starts each round empty.
+    study's settings laid over it. A client that uses `context.state` needs `state`: "keep" stores it for
+    each version in `state_folder`, and "forget" starts each round empty.
 
     A `NumPyClient`'s parameters are a list. Its order is that of `names`, or else the one in which the first
     model was given to `wardround.save_model`.
     """
     if state not in (None, "keep", "forget"):
         raise ValueError(f'state is {state!r}; pass "keep" or "forget"')
-    if state == "keep":
-        require_a_lasting_process("--state keep")
-    options = Options(
-        samples, dict(node_config or {}), dict(run_config or {}), names, evaluate, loss, state, any_count
-    )
+    configs = dict(node_config or {}), dict(run_config or {})
+    options = Options(samples, *configs, names, evaluate, loss, state, state_folder, any_count)
     play_round = _adapt(client, options)
     for task in connect(samples=samples, sharded=False):
         play_round(task)

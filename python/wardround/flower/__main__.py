@@ -31,6 +31,11 @@ def main() -> None:
         "--state", choices=("keep", "forget"), help="what becomes of context.state after each round"
     )
     parser.add_argument(
+        "--state-folder",
+        metavar="DIR",
+        help="where `--state keep` stores it (default: ~/.local/state/wardround-flower)",
+    )
+    parser.add_argument(
         "--any-count", action="store_true", help="weigh by --samples even if training returns another count"
     )
     arguments = parser.parse_args()
@@ -55,6 +60,7 @@ def main() -> None:
         evaluate=not arguments.no_evaluate,
         loss=arguments.loss,
         state=arguments.state,
+        state_folder=arguments.state_folder,
         any_count=arguments.any_count,
     )
 

@@ -7,7 +7,6 @@ records into which Flower packs `FitIns` and `EvaluateIns`. In both cases its mo
 from __future__ import annotations
 
 import contextlib
-import copy
 import functools
 import hashlib
 import inspect
@@ -22,6 +21,7 @@ from flwr.clientapp import ClientApp
 from .._adapting import Trial, UnsupportedError, site_name, warn_once
 from .._task import Task
 from ._common import Config, Options, config, report, report_training, round_of
+from ._kept_state import KeptState, LostStateError
 
 _SERVER_NODE = 1
 # These mods wait for messages that only a Flower server sends.
@@ -43,8 +43,7 @@ class ClientAppAdapter:
         trial = Trial.find()
         partition = {"partition-id": trial.site, "num-partitions": trial.sites} if trial else {}
         self._node_config = partition | options.node_config
-        self._state = RecordDict()
-        self._last_start: tuple[int, RecordDict] | None = None
+        self._kept = KeptState(options.state_folder) if options.state == "keep" else None
         # Flower has no public way to ask an app what it handles.
         self._wraps_client_fn = self._app._call is not None
         handlers = sorted(self._app._registered_funcs)
@@ -61,7 +60,14 @@ class ClientAppAdapter:
     def play_round(self, task: Task) -> None:
         rounds = {"num-server-rounds": task.rounds}
         run_config = _flatten(self._options.run_config) | rounds | _flatten(task.settings)
-        run, state = _id_of(task.study), self._state_for(task)
+        try:
+            state = self._kept.load(task) if self._kept else RecordDict()
+        except LostStateError as error:
+            if not task.scoring:
+                raise
+            warn_once(f"version {task.version} is not scored, because {error}")
+            return task.submit()
+        run = _id_of(task.study)
         context = Context(run, self._node, dict(self._node_config), state, run_config)
         if hasattr(context, "series_id"):
             context.series_id = run
@@ -83,19 +89,9 @@ class ClientAppAdapter:
             )
         self._options.check_count(task, _examples(_metrics(reply)))
         report_training(task, *_all_metrics(reply))
+        if self._kept:
+            self._kept.store(task, context.state)
         self._submit(task, reply)
-        if self._options.state == "keep":
-            self._state = context.state
-
-    def _state_for(self, task: Task) -> RecordDict:
-        """Flower never repeats a round, so a second training from one version gets what the first got."""
-        if self._last_start is None and task.step and self._options.state == "keep":
-            warn_once(f"the client has started in round {task.step + 1}, so context.state begins empty")
-        if task.scoring:
-            return copy.deepcopy(self._state)
-        if self._last_start is None or self._last_start[0] != task.version:
-            self._last_start = task.version, self._state
-        return copy.deepcopy(self._last_start[1])
 
     def _config_record(self, task: Task, kind: str) -> ConfigRecord:
         """Flower refuses a mixed list in a message, and any list in one for a `client_fn`."""

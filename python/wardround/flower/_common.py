@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 import re
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -29,6 +30,7 @@ class Options:
     evaluate: bool
     loss: str | None
     state: str | None
+    state_folder: str | os.PathLike[str] | None
     any_count: bool
 
     def order(self, task: Task) -> list[str]:

@@ -17,6 +17,11 @@ pub struct Task {
     pub round: u64,
     /// The most versions that the study may save. It is the signed number, so that no operator can bend a trainer's schedule.
     pub rounds: u64,
+    /// The last version of this study that counted the site. A trainer that carries state between rounds can tell by this
+    /// that it has lost some.
+    pub last_counted: Option<u64>,
+    /// Each version that is a copy of an earlier one, with the number of that one, oldest first.
+    pub returns: Vec<(u64, u64)>,
     /// The round only scores the model. The agent sends the evaluation, and drops all else that the trainer gives it.
     pub is_scoring: bool,
     /// The counts of samples that give the weight with which the site joined the round. A trainer that has declared another

@@ -30,7 +30,8 @@ pub struct KeptVersions {
     pub in_backups: Vec<u64>,
     pub best: Option<u64>,
     /// The last version that counted the site, among those that the round's model was trained from. The site stored local
-    /// tensors for it, so one that has only older ones has lost them.
+    /// tensors for it, so one that has only older ones has lost them. In a study without local tensors, the study may since
+    /// have gone back over this version.
     pub last_counted: Option<StudyVersion>,
     /// The same for the best version, which the site may have to score for its vote.
     pub last_counted_for_best: Option<StudyVersion>,
@@ -58,6 +59,13 @@ pub struct Origin {
     pub version: u64,
     /// Each time that it went back before that version, oldest first.
     pub returns: Vec<Return>,
+}
+
+impl KeptVersions {
+    /// The number of `last_counted`, unless that is a version of a study before this one.
+    pub fn last_counted_in(&self, study: &Name) -> Option<u64> {
+        self.last_counted.as_ref().filter(|it| it.study == *study).map(|it| it.version)
+    }
 }
 
 impl LocalFrom {

@@ -129,7 +129,7 @@ pub struct SiteEvents {
     pub leader: Option<u64>,
     /// In a quick study, what the site would have to download for the invitation among `events`.
     pub model: Option<Enclosed>,
-    /// It comes with an invitation, if the study has local tensors.
+    /// It comes with an invitation. In a study without local tensors, it has only `last_counted`.
     pub kept_versions: Option<KeptVersions>,
     /// Every [training](crate::Training) with a lower number is over, so a site need not keep its update. 0 says nothing.
     pub oldest_training: u64,

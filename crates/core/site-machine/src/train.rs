@@ -60,6 +60,8 @@ impl TrainJob {
             version: invitation.base.number,
             round: invitation.round,
             rounds: invitation.charter.body.max_rounds,
+            last_counted: None,
+            returns: invitation.returns.iter().map(|back| (back.version, back.from_version)).collect(),
             is_scoring: invitation.is_scoring,
             samples,
             settings_json: invitation.trainer_settings,

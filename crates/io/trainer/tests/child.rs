@@ -432,6 +432,8 @@ fn task() -> Task {
         version: 3,
         round: 5,
         rounds: 9,
+        last_counted: None,
+        returns: Vec::new(),
         model: model.into(),
         local: Vec::new(),
         settings_json: "{}".into(),

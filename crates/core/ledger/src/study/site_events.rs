@@ -1,7 +1,7 @@
 //! What each site is told. It is read from the ledger, so no site hears of a step before the log has it.
 
 use wardround_identity::Name;
-use wardround_protocol::{KeepUp, KeptVersions, Poll, SiteEvent, SiteEvents, Stage};
+use wardround_protocol::{KeepUp, KeptVersions, Poll, SiteEvent, SiteEvents, Stage, StudyVersion};
 
 use super::Study;
 use crate::Roster;
@@ -38,8 +38,7 @@ impl Study {
         let ends_a_round = after.stage != Stage::Ended && (heard.is_none() || cursor.stage == Stage::Ended);
         let voided = round.is_some() && cursor.voidings > after.voidings;
         let is_invited = matches!(events.first(), Some(SiteEvent::Invited(_)));
-        let kept_versions =
-            (is_invited && !self.charter.body.tensors.local.is_empty()).then(|| self.kept_versions(site));
+        let kept_versions = is_invited.then(|| self.kept_versions(site));
         (finished || is_asked || ends_a_round || voided || !events.is_empty()).then_some(SiteEvents {
             cursor,
             events,
@@ -51,6 +50,11 @@ impl Study {
     }
 
     fn kept_versions(&self, site: &Name) -> KeptVersions {
+        if self.charter.body.tensors.local.is_empty() {
+            let last = self.rounds.participation().of(site).last_version;
+            let last_counted = last.map(|version| StudyVersion { study: self.name().clone(), version });
+            return KeptVersions { last_counted, ..KeptVersions::default() };
+        }
         let numbers = self.versions.iter().map(|version| version.number);
         let (in_backups, kept): (Vec<_>, Vec<_>) = numbers
             .filter(|&it| self.versions.can_come_back(it))

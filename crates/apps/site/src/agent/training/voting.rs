@@ -13,7 +13,7 @@ use wardround_client::failover::{Link, Nodes};
 use wardround_identity::Digest;
 use wardround_model::{Ballot, Evaluation, OwnFigure};
 use wardround_protocol::{Invitation, KeptVersions, Version};
-use wardround_trainer::{Trainer, Turn};
+use wardround_trainer::{Task, Trainer, Turn};
 
 use super::download::{Fetched, Progress};
 use super::local::Purpose;
@@ -54,8 +54,7 @@ impl<T: Trainer> Training<T> {
         let (round, best) = (invitation.round, invitation.base.number);
         info!(round, best, "scoring the best version, to compare the newest with it");
         let turn = self.trainer.take_turn().await;
-        let evaluation =
-            self.evaluate(nodes, scoring, Purpose::Vote(kept.last_counted_for_best.clone())).await?;
+        let evaluation = self.evaluate(nodes, scoring, kept).await?;
         let evaluation =
             evaluation.inspect_err(|why| warn!(round, best, "the site cannot vote, because {why}"));
         self.own_figures.note(&invitation, evaluation.ok().flatten().as_ref());
@@ -66,7 +65,7 @@ impl<T: Trainer> Training<T> {
         &mut self,
         nodes: &Nodes<impl Link>,
         job: TrainJob,
-        purpose: Purpose,
+        kept: &KeptVersions,
     ) -> Result<Result<Option<Evaluation>, Box<dyn Error + Send + Sync>>, Stopped> {
         let Invitation { charter, base, expected_training_ms, .. } = job.invitation().clone();
         let (charter, progress) = (charter.body, Progress::default());
@@ -82,8 +81,10 @@ impl<T: Trainer> Training<T> {
                 return Err(Misbehaviour::WrongFixedPart.into());
             }
             let whole = model?;
+            let purpose = Purpose::Vote(kept.last_counted_for_best.clone());
             let start = self.find_local_tensors(&whole, job.invitation(), purpose).await?;
-            let task = job.into_task(whole, Some(time))?;
+            let last_counted = kept.last_counted_in(&charter.name);
+            let task = Task { last_counted, ..job.into_task(whole, Some(time))? };
             Ok(local::train(&mut self.trainer, task, start, &charter).await?.evaluation)
         };
         Ok(scoring.await)

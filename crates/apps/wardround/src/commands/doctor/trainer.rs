@@ -59,6 +59,8 @@ async fn start(trainer: &mut ChildTrainer, limit: Duration) -> Finding {
 pub fn first_task(study: &Definition, time_left: Option<Duration>) -> Task {
     let Definition { charter, settings, first_model } = study;
     Task {
+        last_counted: None,
+        returns: Vec::new(),
         samples: 0..=u64::MAX,
         study: charter.name.to_string(),
         version: 0,
