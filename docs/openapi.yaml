@@ -370,6 +370,32 @@ paths:
         "403": {$ref: "#/components/responses/Refused"}
         "422": {$ref: "#/components/responses/Rejected"}
         "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/code:
+    get:
+      summary: The archive of a study's signed code
+      tags: [operate]
+      x-roles: [site, reader, auditor, operator, node]
+      parameters:
+        - {name: digest, in: query, required: true, description: "The `code` in a charter of one of the caller's studies.", schema: {$ref: "#/components/schemas/Hash"}}
+      responses:
+        "200":
+          description: A tar file, whose BLAKE3 is that digest.
+          content: {application/octet-stream: {}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "422": {$ref: "#/components/responses/Rejected"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    post:
+      summary: Keep the code that a charter names, before that charter starts or revises a study
+      tags: [operate]
+      x-roles: [operator]
+      requestBody: {description: "A `NewStudy`, with the archive in place of the model.", content: {application/octet-stream: {}}}
+      responses:
+        "200":
+          description: A majority has it.
+          content: {application/octet-stream: {}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "422": {$ref: "#/components/responses/Rejected"}
+        "503": {$ref: "#/components/responses/Unavailable"}
   /v1/archive:
     post:
       summary: Move some of the versions before this one to the archive

@@ -112,6 +112,7 @@ fn client_json() -> Samples {
         .json::<StatusQuery>("StatusQuery")
         .json::<UploadQuery>("UploadQuery")
         .json::<ModelQuery>("ModelQuery")
+        .json::<CodeQuery>("CodeQuery")
         .json::<VersionQuery>("VersionQuery")
         .json::<AuditQuery>("AuditQuery")
         .json::<ConsistencyQuery>("ConsistencyQuery")
@@ -191,7 +192,7 @@ fn documents() -> Samples {
         Sealed { round, sites },
         Confirmed { round },
         Opened { round, is_zero },
-        Saved { round, version, hash, parent, sites, clipped_sites, clip_norm, blurred_sites, metrics, epsilon_spent, zeroed_variances },
+        Saved { round, version, hash, parent, code, sites, clipped_sites, clip_norm, blurred_sites, metrics, epsilon_spent, zeroed_variances },
         Recalibrated { round, cause },
         Aborted { round, reason },
         VersionsLost { after, version },

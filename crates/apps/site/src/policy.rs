@@ -32,11 +32,17 @@ pub struct Policy {
     pub require_privacy: bool,
     /// The study must have differential privacy that hides this unit. One that hides the hospital hides its patients.
     pub privacy_unit: Option<Unit>,
+    /// The charter must name its code.
+    pub require_signed_code: bool,
     /// When the site joins rounds. With `None` it always does.
     pub hours: Option<Vec<Hours>>,
     /// How many trainers an agent for all studies runs at once. With `None` there is no limit.
     pub max_trainers: Option<NonZeroU32>,
     pub trainer: TrainerRules,
+    /// Where the records are, by the names that charters give them. Many files have a line `data = `, so `misnamed` must
+    /// not find this key.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub data: BTreeMap<Name, PathBuf>,
     /// By the name of a study or a series.
     pub studies: BTreeMap<Name, StudyRules>,
 }
@@ -49,13 +55,20 @@ pub struct StudyRules {
     pub command: Option<Vec<String>>,
     /// Whether its trainer is never stopped between tasks, since it keeps something in memory.
     pub keep_running: bool,
+    /// These two take the place of the same keys in [`TrainerRules`].
+    pub network: Option<bool>,
+    pub environment: Option<PathBuf>,
 }
 
 /// The table `[trainer]`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct TrainerRules {
-    pub network: bool,
+    /// By default a hospital's own command has the network, and signed code does not.
+    pub network: Option<bool>,
+    /// The virtual or conda environment whose programs signed code finds first.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub environment: Option<PathBuf>,
     /// Whether a trainer without the network may still connect to the Unix sockets of other programs.
     pub local_services: bool,
     pub confinement: Demand,
@@ -86,6 +99,14 @@ pub struct UnreadablePolicy {
     file: PathBuf,
     why: String,
 }
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the policy does not say where the records called {0} are. Add a line such as \"{0}\" = \"/srv/{0}\" below [data] in \
+     the kit's {file}",
+    file = Policy::FILE
+)]
+pub struct UnknownRecords(Name);
 
 /// Every rule that a charter breaks.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -123,7 +144,12 @@ impl Policy {
 
     /// A file without a rule may be what a failed copy has left, so it does not pass for a hospital's choice.
     fn parse(text: &str) -> Result<Self, String> {
-        let policy = typed_toml::parse(text)?;
+        let policy: Self = typed_toml::parse(text)?;
+        let environments =
+            policy.studies.values().flat_map(|it| &it.environment).chain(&policy.trainer.environment);
+        if let Some(path) = policy.data.values().chain(environments).find(|path| !path.is_absolute()) {
+            return Err(format!("{} must be a whole path that begins with /", path.display()));
+        }
         let keys: toml::Table = typed_toml::parse(text)?;
         if keys.values().all(|value| value.as_table().is_some_and(toml::Table::is_empty)) {
             return Err(
@@ -164,6 +190,9 @@ impl Policy {
                 charter.disclosure.least_cell, self.least_cell
             ));
         }
+        if self.require_signed_code && charter.trainer.is_none() {
+            broken.push("it names no code, and require_signed_code is true".into());
+        }
         if self.allow_own_figures == Some(false) && charter.shown_sites.contains(site) {
             broken.push("it shows this hospital's own figures, and allow_own_figures is false".into());
         }
@@ -187,6 +216,12 @@ impl Policy {
         if broken.is_empty() { Ok(()) } else { Err(AgainstPolicy(broken)) }
     }
 
+    /// Where this charter's signed code finds its records, if it has such code and names any.
+    pub fn records_for(&self, charter: &Charter) -> Result<Option<&PathBuf>, UnknownRecords> {
+        let name = charter.data.as_ref().filter(|_| charter.trainer.is_some());
+        name.map(|name| self.data.get(name).ok_or_else(|| UnknownRecords(name.clone()))).transpose()
+    }
+
     pub fn trains_now(&self) -> bool {
         self.hours.as_ref().is_none_or(|hours| hours.iter().any(|hours| hours.contain(Local::now().time())))
     }
@@ -208,13 +243,18 @@ impl fmt::Display for Policy {
             allow_own_figures,
             require_privacy,
             privacy_unit,
+            require_signed_code,
             hours: _,
             max_trainers,
             trainer,
+            data,
             studies,
         } = self;
         // Listing every field makes the compiler ask for the words of any new rule.
-        let &TrainerRules { network, local_services, confinement, ref hide } = trainer;
+        let &TrainerRules { network, ref environment, local_services, confinement, ref hide } = trainer;
+        let with_network = studies.iter().filter(|(_, rules)| rules.network == Some(true));
+        let with_network = Vec::from_iter(with_network.map(|(study, _)| study.as_str())).join(", ");
+        let records = data.iter().map(|(name, path)| format!("{name} at {}", path.display()));
         let hidden = Vec::from_iter(hide.iter().map(|folder| folder.display().to_string())).join(" and ");
         let rules = [
             (*least_quorum > 0).then(|| format!("sums over at least {least_quorum} hospitals")),
@@ -226,6 +266,8 @@ impl fmt::Display for Policy {
             privacy_unit
                 .map(|unit| format!("differential privacy for the {unit}"))
                 .or(require_privacy.then(|| "differential privacy".into())),
+            require_signed_code.then(|| "only signed code".into()),
+            (!data.is_empty()).then(|| format!("the records {}", Vec::from_iter(records).join(" and "))),
             self.hours_in_words().map(|hours| format!("rounds only in {hours}")),
             max_trainers.map(|most| format!("at most {most} trainer(s) at once")),
             (!studies.is_empty()).then(|| {
@@ -234,8 +276,12 @@ impl fmt::Display for Policy {
                     Vec::from_iter(studies.keys().map(Name::as_str)).join(", ")
                 )
             }),
-            (!network).then(|| "no network for the trainer".into()),
-            (!network && local_services).then(|| "the trainer may use local services".into()),
+            network.map(|may| {
+                if may { "signed code may use the network" } else { "no network for the trainer" }.into()
+            }),
+            (!with_network.is_empty()).then(|| format!("the network for {with_network}")),
+            environment.as_ref().map(|folder| format!("signed code runs in {}", folder.display())),
+            (network != Some(true) && local_services).then(|| "the trainer may use local services".into()),
             (confinement == Demand::IfPossible).then(|| "the trainer is confined only if possible".into()),
             (confinement == Demand::Off).then(|| "the trainer is not confined".into()),
             (!hide.is_empty()).then(|| format!("the trainer may not see {hidden}")),
@@ -249,7 +295,13 @@ impl fmt::Display for Policy {
 
 impl Default for TrainerRules {
     fn default() -> Self {
-        Self { network: true, local_services: false, confinement: Demand::Required, hide: Vec::new() }
+        Self {
+            network: None,
+            environment: None,
+            local_services: false,
+            confinement: Demand::Required,
+            hide: Vec::new(),
+        }
     }
 }
 

@@ -28,9 +28,10 @@ pub struct Plan {
 impl Plan {
     /// Hides the kit, this state folder, those of the kit's other agents, and whatever else the policy names.
     pub fn new(rules: &TrainerRules, kit: &Path, state: Option<&Path>, trainer: &[OsString]) -> Result<Self> {
+        let denies_network = rules.network == Some(false);
         let confinement = Confinement {
-            denies_network: !rules.network,
-            denies_local_services: !rules.network && !rules.local_services,
+            denies_network,
+            denies_local_services: denies_network && !rules.local_services,
             ..Confinement::default()
         };
         if let Some(obstacle) = confinement.denies_network.then(|| obstacle_to(&confinement, &[])).flatten() {

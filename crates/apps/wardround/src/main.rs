@@ -4,6 +4,7 @@
 #[macro_use(eprintln, print, println)]
 extern crate wardround_program;
 
+mod charter_file;
 mod commands;
 mod confined_trainer;
 mod confinement;

@@ -234,9 +234,14 @@ impl Approval {
         let has_ended = now.is_some_and(|now| now.charter == self.charter && now.series == InSeries::No);
         if has_ended {
             // If the kit is read-only, each later agent finds the same.
-            _ = self.source.folder().remove(&file_name(&self.study));
+            _ = self.end();
         }
         has_ended
+    }
+
+    /// Removes this approval and no other, unlike [`Approvals::withdraw`].
+    pub fn end(&self) -> Result<(), KitError> {
+        self.source.folder().remove(&file_name(&self.study))
     }
 
     /// The study's charters that the kit holds an approval of now.

@@ -62,6 +62,13 @@ pub mod route {
     pub const BACKUP: &str = "/v1/backup";
     /// `POST` a `NewStudy`.
     pub const STUDY: &str = "/v1/study";
+    /// `POST` a `NewStudy` with the archive of its code in place of the model, or `GET` an archive with a `CodeQuery`.
+    pub const CODE: &str = "/v1/code";
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CodeQuery {
+    pub digest: Digest,
 }
 
 /// A node's answer to a site that has an upload ready.

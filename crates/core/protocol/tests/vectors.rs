@@ -72,6 +72,9 @@ fn vectors() -> BTreeMap<&'static str, String> {
         accepted_risks: Default::default(),
         local_from: None,
         members: Default::default(),
+        purpose: None,
+        data: None,
+        trainer: None,
         revision: None,
         series: None,
     });

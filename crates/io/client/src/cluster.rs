@@ -9,13 +9,15 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout, timeout_at};
-use wardround_identity::{Digest, FoundingTicket, Kit, Name};
+use wardround_identity::{Digest, FoundingTicket, Kit, Name, Signed};
 
 use crate::failover::{Nodes, Route};
 use crate::{Error, Node};
 use wardround_model::Stored;
+use wardround_protocol::code::Code;
 use wardround_protocol::{
-    ClusterStatus, ListedVersion, ModelQuery, NewStudy, Operation, SiteStatus, Status, Timing, Version,
+    Charter, ClusterStatus, ListedVersion, ModelQuery, NewStudy, Operation, Settings, SiteStatus, Status,
+    Timing, Version,
 };
 
 /// Makes the requests of readers and operators through [the failover client](crate::failover), and never reads a version
@@ -199,6 +201,21 @@ impl Client {
         progress: impl Fn(u64) + Clone + Send + Sync + 'static,
     ) -> Result<(), Error> {
         self.retry(Duration::MAX, |node| node.start_study(study, progress.clone())).await
+    }
+
+    /// Has a majority of the replicas keep the code that this charter names. The charter can then start or revise a study.
+    pub async fn keep_code(
+        &self,
+        charter: &Signed<Charter>,
+        settings: &Settings,
+        code: &Code,
+    ) -> Result<(), Error> {
+        self.retry(Duration::MAX, |node| node.keep_code(charter, settings, code)).await
+    }
+
+    /// The archive of signed code that has this digest.
+    pub async fn code(&self, digest: Digest) -> Result<bytes::Bytes, Error> {
+        self.retry(Duration::MAX, |node| node.code(digest)).await
     }
 
     /// Makes `attempt` at each node in turn, each for at most `limit`, until there is a verdict or the timeout runs out.

@@ -15,17 +15,19 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout};
-use wardround_identity::{Certificate, Kit, Name, NodeAddress, Signed, SigningKey, codec};
+use wardround_identity::{Certificate, Digest, Kit, Name, NodeAddress, Signed, SigningKey, codec};
 use wardround_merkle::Hash;
 use wardround_net::reqwest::{Body, RequestBuilder, Response, StatusCode};
 
 use crate::Error;
 use wardround_model::Stored;
+use wardround_protocol::code::Code;
 use wardround_protocol::{
-    Act, AuditQuery, ClusterConfig, ClusterStatus, ConsistencyQuery, Health, ListedVersion, MessageQuery,
-    ModelQuery, NewStudy, Offer, Operation, Order, OrderQuery, PADDING_BYTES, PADDING_HEADER, Poll, Problem,
-    Progress, Recovery, SiteEvents, SiteMessage, SiteStatus, SpeedTest, Status, StatusQuery, Steering,
-    StudyQuery, Timing, Upload, UploadQuery, Version, VersionQuery, route,
+    Act, AuditQuery, Charter, ClusterConfig, ClusterStatus, CodeQuery, ConsistencyQuery, Health,
+    ListedVersion, MessageQuery, ModelQuery, NewStudy, Offer, Operation, Order, OrderQuery, PADDING_BYTES,
+    PADDING_HEADER, Poll, Problem, Progress, Recovery, Settings, SiteEvents, SiteMessage, SiteStatus,
+    SpeedTest, Status, StatusQuery, Steering, StudyQuery, Timing, Upload, UploadQuery, Version, VersionQuery,
+    route,
 };
 
 /// Bounds what a lying node can make a client hold. The largest honest reply holds the site events of a huge cohort.
@@ -328,6 +330,28 @@ impl Node {
             .body(Body::wrap_stream(stream::iter(pieces)));
         let reply = self.start_patiently(request, self.time_to_act()).await?;
         codec::decode(&reply.whole().await?).map_err(|error| self.unavailable(error))
+    }
+
+    /// See [`Client::keep_code`](crate::Client::keep_code). It is patient.
+    pub async fn keep_code(
+        &self,
+        charter: &Signed<Charter>,
+        settings: &Settings,
+        code: &Code,
+    ) -> Result<(), Error> {
+        let request =
+            self.http.post(self.at(route::CODE)).body(codec::encode(&(charter, settings, code.archive())));
+        self.start_patiently(request, self.time_to_act()).await?.whole().await.map(drop)
+    }
+
+    /// The archive with this digest. It is patient.
+    pub async fn code(&self, digest: Digest) -> Result<Bytes, Error> {
+        let request = self.http.get(self.at(route::CODE)).query(&CodeQuery { digest });
+        let archive = self.start_patiently(request, self.timing.silence()).await?.whole().await?;
+        if Digest::of(&archive) != digest {
+            return Err(self.unavailable("the code that it sent is not the signed one"));
+        }
+        Ok(archive.into())
     }
 
     /// Sends any request, and tells a verdict from trouble.

@@ -50,7 +50,11 @@ pub fn is_long(body: &Body) -> bool {
 
 /// Lets a long body be read only in its sender's turn, which lasts until the request is answered.
 pub async fn for_long_bodies(State(turns): State<Arc<Turns>>, request: Request, next: Next) -> Response {
-    let work = if request.uri().path() == route::STUDY { Work::FirstModel } else { Work::LongBody };
+    let work = if [route::STUDY, route::CODE].contains(&request.uri().path()) {
+        Work::FirstModel
+    } else {
+        Work::LongBody
+    };
     // A stranger's body is never read.
     let member = request
         .extensions()

@@ -6,6 +6,7 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use super::{Policy, TrainerRules};
+use crate::approved_code::ApprovedCode;
 
 /// How the names end that editors and people give to earlier copies of a file.
 const BACKUPS: [&str; 7] = ["~", "#", ".bak", ".old", ".orig", ".swo", ".swp"];
@@ -23,6 +24,10 @@ pub(super) fn find(kit: &Path) -> io::Result<Option<PathBuf>> {
         let (name, path) = entry.map(|entry| (entry.file_name(), entry.path()))?;
         let lower = name.to_string_lossy().to_lowercase();
         if name == Policy::FILE || (has_policy && is_backup(&lower)) || lower.ends_with(".key") {
+            continue;
+        }
+        // A study's code may have any file.
+        if lower.starts_with(ApprovedCode::FOLDER) {
             continue;
         }
         let found = if path.is_dir() {

@@ -44,6 +44,9 @@ pub fn describe(charter: &Charter) -> String {
         disclosure,
         accepted_risks,
         local_from,
+        purpose: _,
+        data: _,
+        trainer: _,
         revision: _,
         read_from: _,
     } = charter;
@@ -126,7 +129,7 @@ pub fn describe(charter: &Charter) -> String {
         "The study {name}, signed by the alliance's root at {signed_at}.\n\
          Its charter has the digest {digest}.\n\
          \n\
-         {series}{members}{revision}\n\
+         {code}{series}{members}{revision}\n\
          \n\
          Privacy\n\
          {protection}{risks}\n\
@@ -147,6 +150,7 @@ pub fn describe(charter: &Charter) -> String {
          How far one hospital may move the model\n\
          {movement}",
         digest = charter.terms_digest(),
+        code = super::code::describe_terms(charter),
         revision = super::revision::describe(charter),
         choosing = choosing::describe(charter),
         sums = sums::describe(charter),

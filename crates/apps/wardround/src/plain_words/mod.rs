@@ -2,6 +2,7 @@
 
 pub mod charter;
 pub mod choosing;
+pub mod code;
 pub mod privacy;
 mod revision;
 mod sums;

@@ -150,6 +150,11 @@ pub enum Command {
     },
     /// A node has verified this upload, and keeps it out of its sums until the site's mates have delivered too.
     Park(Upload),
+    /// `storing_nodes` have this archive of signed code on disk. From here on a charter may name it.
+    KeepCode {
+        code: Digest,
+        storing_nodes: Vec<BootId>,
+    },
 }
 
 impl Entry {

@@ -84,6 +84,7 @@ impl Ledger {
             | Command::Found { .. }
             | Command::AdvanceChange { .. }
             | Command::FinishMove { .. }
+            | Command::KeepCode { .. }
             | Command::Recall { .. } => return Ok(()),
         }
         audit.authorship = authorship;

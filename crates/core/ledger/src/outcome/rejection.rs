@@ -29,6 +29,10 @@ pub enum Rejection {
         "a study called {0} has been started before; give the new one a name of its own, and sign it again"
     )]
     NameTaken(Name),
+    #[error(
+        "the nodes do not have the code that the charter names; send it first, as `wardround study start` does"
+    )]
+    NoCode,
     #[error("the study was not started, because {0}")]
     LocalTensors(String),
     #[error(

@@ -51,6 +51,7 @@ impl Entry {
             | Command::Upgrade { .. }
             | Command::Compared { .. }
             | Command::RevokedInKit { .. }
+            | Command::KeepCode { .. }
             | Command::Recall { .. } => false,
         };
         is_allowed.then_some(self)

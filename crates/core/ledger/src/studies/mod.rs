@@ -10,11 +10,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name};
-use wardround_protocol::{Cursor, RoundId, Stage};
+use wardround_protocol::{Charter, Cursor, RoundId, Stage};
 
-use crate::Study;
+use crate::alliance::nodes::OnMajority;
 use crate::studies::comparisons::Comparisons;
 use crate::versions::Watch;
+use crate::{Rejection, Study};
 
 /// The studies. None is ever removed, so that a name is used once and finished studies' models stay fetchable.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -26,6 +27,8 @@ pub struct Studies {
     pub(crate) comparisons: Comparisons,
     /// See [`Self::turn`].
     pub(crate) turns: BTreeMap<Digest, u64>,
+    /// See [`Self::code`].
+    code: BTreeSet<Digest>,
 }
 
 /// Each study's cursor at one moment, by the digest of its charter.
@@ -40,7 +43,11 @@ pub struct Cursors {
 
 /// Follows [`Studies::files`] as a ledger goes on, so that a node need not list every version to see what has changed.
 #[derive(Default)]
-pub struct FileWatch(BTreeMap<Digest, Watch>);
+pub struct FileWatch {
+    studies: BTreeMap<Digest, Watch>,
+    /// How many archives of code there were at the last look.
+    archives: usize,
+}
 
 impl Studies {
     /// The studies, in the order in which they were started.
@@ -78,7 +85,12 @@ impl Studies {
 
     /// The hashes of all the files that the replicas must keep.
     pub fn files(&self) -> impl Iterator<Item = Digest> {
-        self.iter().flat_map(|study| study.versions().files())
+        self.iter().flat_map(|study| study.versions().files()).chain(self.code.iter().copied())
+    }
+
+    /// The digests of the archives of signed code. None is ever deleted, since the audit log names them.
+    pub fn code(&self) -> &BTreeSet<Digest> {
+        &self.code
     }
 
     pub fn cursors(&self) -> Cursors {
@@ -86,6 +98,18 @@ impl Studies {
         Cursors {
             rounds: self.iter().map(|study| (study.digest, study.cursor())).collect(),
             newest: self.iter().map(|study| (study.digest, newest(study))).collect(),
+        }
+    }
+
+    pub(crate) fn keep_code(&mut self, code: Digest, _: OnMajority) {
+        self.code.insert(code);
+    }
+
+    pub(crate) fn check_code_is_kept(&self, charter: &Charter) -> Result<(), Rejection> {
+        if charter.code().is_none_or(|code| self.code.contains(&code)) {
+            Ok(())
+        } else {
+            Err(Rejection::NoCode)
         }
     }
 
@@ -118,10 +142,15 @@ impl FileWatch {
     /// replicas must keep. The ledger must not be older than at the last look.
     pub fn look(&mut self, studies: &Studies, files: &mut BTreeSet<Digest>) -> BTreeSet<Digest> {
         for study in studies.iter() {
-            self.0.entry(study.digest).or_default().look(study.versions(), files);
+            self.studies.entry(study.digest).or_default().look(study.versions(), files);
         }
-        let is_kept =
-            |&hash: &Digest| studies.iter().any(|it| self.0[&it.digest].is_kept(it.versions(), hash));
+        if std::mem::replace(&mut self.archives, studies.code.len()) != studies.code.len() {
+            files.extend(&studies.code);
+        }
+        let is_kept = |&hash: &Digest| {
+            studies.code.contains(&hash)
+                || studies.iter().any(|it| self.studies[&it.digest].is_kept(it.versions(), hash))
+        };
         files.iter().copied().filter(is_kept).collect()
     }
 }

@@ -1,6 +1,6 @@
 //! How a revision is proposed, approved by hospitals, and takes effect between two rounds.
 
-use wardround_identity::{Membership, Name, Signed, Time};
+use wardround_identity::{Digest, Membership, Name, Signed, Time};
 use wardround_protocol::{
     AbortReason, Charter, CharterMark, Charters, Consent, Event, Members, Refusal, RevisionStatus, Stage,
     Standing,
@@ -26,6 +26,17 @@ impl Study {
         let lists = self.revisions.earlier.iter().chain(proposed).map(|it| &it.body.members.sites);
         let Members { sites, readers } = self.charter.body.members.clone();
         Members { sites: lists.fold(sites, |all, list| Some(&all? | list.as_ref()?)), readers }
+    }
+
+    /// Whether any of its charters, or the proposed one, has this code.
+    pub fn has_named_code(&self, code: Digest) -> bool {
+        let proposed = self.revisions.proposal.iter().map(|it| &it.charter);
+        self.revisions
+            .earlier
+            .iter()
+            .chain([&self.charter])
+            .chain(proposed)
+            .any(|it| it.body.code() == Some(code))
     }
 
     pub fn charters_for(&self, member: &Name) -> Charters {

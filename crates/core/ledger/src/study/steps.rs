@@ -294,6 +294,7 @@ impl Study {
             version: new.version.number,
             hash: new.version.hash,
             parent: parent.hash,
+            code: self.charter.body.code(),
             sites: sites.clone(),
             clipped_sites: new.clipped_sites,
             clip_norm: new.clip_norm,

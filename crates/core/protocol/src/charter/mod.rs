@@ -10,6 +10,7 @@ mod round_limits;
 mod shown_sites;
 pub(crate) mod sums;
 mod teams;
+mod trainer;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -29,6 +30,7 @@ pub use self::old::{CharterV1, CharterV2, OldCharter};
 pub use self::revision::{Exposed, MAX_REVISIONS, Revision};
 pub use self::round_limits::RoundLimits;
 pub use self::shown_sites::{BadShownSites, MetricSlot};
+pub use self::trainer::TrainerTerms;
 use crate::{FirstModel, Hyperparameters, Members, ModelUse, Risk, Series};
 
 /// The terms of a study, signed by the offline root. The ledger, the sites and `audit verify` all enforce them.
@@ -96,6 +98,12 @@ pub struct Charter {
     pub accepted_risks: BTreeSet<Risk>,
     /// Which local tensors the sites begin with. It is `None` in a charter of an earlier release.
     pub local_from: Option<crate::LocalFrom>,
+    /// What the study is for, in the alliance's words.
+    pub purpose: Option<String>,
+    /// The name of the records that it uses. Each hospital's policy says where those are.
+    pub data: Option<Name>,
+    /// The code that every site runs. With `None`, each hospital names a command of its own.
+    pub trainer: Option<Box<TrainerTerms>>,
     /// Set if this charter takes the place of an earlier one of its study.
     pub revision: Option<Box<Revision>>,
     /// The charter of an earlier release that these terms were read from. Ask [`Self::as_old`], which also checks that

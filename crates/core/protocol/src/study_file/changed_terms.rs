@@ -37,6 +37,9 @@ impl StudyFile {
             disclosure,
             shown_sites,
             accepted_risks,
+            purpose,
+            data,
+            trainer,
             // These say which study is meant.
             name: _,
             series: _,
@@ -56,6 +59,9 @@ impl StudyFile {
             self.least_training_s.is_some() && self.least_training_ms()? != *least_training_ms;
         let changes = [
             ("model", self.has_other_model_than(*first_model)?),
+            ("purpose", self.checked_purpose()? != *purpose),
+            ("data", self.data != *data),
+            ("[trainer] or its code", self.has_other_trainer_than(trainer.as_deref())?),
             ("train", self.trains() != signed.trains()),
             ("trainable", self.trainable.as_deref().unwrap_or_default() != tensors.trainable),
             ("frozen", self.trains() && self.frozen != tensors.frozen),

@@ -8,7 +8,8 @@ use wardround_plan::PRECISIONS;
 use super::{StudyFile, StudyFileError};
 
 /// Trainers have their own use for these words. Every file has the first three already, and the rest guard no hospital.
-const HARMLESS: [&str; 7] = ["name", "model", "settings", "optimizer", "target", "best", "metrics"];
+const HARMLESS: [&str; 10] =
+    ["name", "model", "settings", "optimizer", "target", "best", "metrics", "purpose", "data", "trainer"];
 /// The keys that take a list of names or patterns.
 const LISTS: [&str; 7] = ["readers", "sites", "trainable", "frozen", "local", "blur", "buffers"];
 /// Without these a study is open to all, or has no noise. They are refused in the tables inside `[settings]` too.

@@ -121,6 +121,9 @@ impl Play {
             local_from: None,
             accepted_risks: [wardround_protocol::Risk::ChangingSites].into(),
             members: Default::default(),
+            purpose: None,
+            data: None,
+            trainer: None,
             revision: None,
             series: None,
         });

@@ -196,6 +196,8 @@ pub enum Flaw {
         "the sum of round {0} was clipped to another norm than an earlier one on its model, which could show a site"
     )]
     ClippedOtherwise(u64),
+    #[error("version {0} does not name the code of the charter in force")]
+    OtherCode(u64),
     #[error("the sum of round {0} was opened although one of its sites outweighs the rest")]
     LopsidedSum(u64),
     #[error("{0} has two different weights in one round")]

@@ -229,7 +229,8 @@ impl Study {
                 (self.first_settings, self.charter) = (settings, charter);
             }
             Event::RestoreWaived { waiver, .. } => self.waive(&waiver, root_key)?,
-            Event::Saved { round, version, hash, parent, sites, clip_norm, epsilon_spent, .. } => {
+            Event::Saved { round, version, hash, parent, code, sites, clip_norm, epsilon_spent, .. } => {
+                ensure(code == self.charter.code(), Flaw::OtherCode(version))?;
                 ensure(!self.patience.has_run_out(&self.charter), Flaw::WrongPatience)?;
                 self.awaits_vote = Some(self.newest().0);
                 self.round(round)?.save(&sites)?;

@@ -272,3 +272,16 @@ fn no_sum_is_sealed_or_opened_with_a_revoked_site() {
     revoke_before("3 save", &mut story);
     assert!(story.verify(&text(&story.lines())).is_ok());
 }
+
+#[test]
+fn a_version_names_the_code_of_its_charter_and_no_other() {
+    rejected("1 save", Flaw::OtherCode(1), |story| {
+        let Event::Saved { code, .. } = story.event("1 save") else { unreachable!() };
+        *code = Some(model(9));
+    });
+    rejected("1 save", Flaw::OtherCode(1), |story| {
+        let terms =
+            wardround_protocol::TrainerTerms { code: model(9), command: Vec::new(), packages: Vec::new() };
+        story.start_under(wardround_protocol::Charter { trainer: Some(terms.into()), ..charter() });
+    });
+}

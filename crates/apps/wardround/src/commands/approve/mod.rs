@@ -1,5 +1,7 @@
 //! `wardround approve`: a hospital reads a study's signed terms, and agrees to them or withdraws its agreement.
 
+mod code;
+mod earlier;
 mod pending;
 
 use std::path::{Path, PathBuf};
@@ -10,11 +12,14 @@ use wardround_identity::{Approvals, Digest, Kit, Name, Role, Signed};
 use wardround_program::files;
 use wardround_program::output::Output;
 use wardround_protocol::{Charter, runs_of};
+use wardround_site::approved_code::ApprovedCode;
 use wardround_site::policy::Policy;
 use wardround_site::studies::erase_secrets_of_left_studies;
 
+use self::code::Review;
+use self::earlier::Earlier;
 use crate::commands::budget::ChargeArgs;
-use crate::plain_words;
+use crate::{charter_file, plain_words};
 
 #[derive(clap::Args)]
 #[command(
@@ -36,9 +41,12 @@ pub struct Args {
     /// The digest of that charter, which the alliance has announced
     #[arg(long, requires = "study")]
     digest: Option<Digest>,
-    /// Only show the terms, and approve nothing
+    /// Only show the terms and any code, and approve nothing
     #[arg(long)]
     show: bool,
+    /// Also write the code's files into this new folder, to read them with other tools
+    #[arg(long, value_name = "DIR", requires = "show")]
+    unpack: Option<PathBuf>,
     /// Withdraw the approval of this study, or of every run of this series. A running agent stops at once
     #[arg(long, value_name = "STUDY", conflicts_with_all = ["charter", "show"])]
     withdraw: Option<Name>,
@@ -47,7 +55,7 @@ pub struct Args {
 }
 
 pub async fn run(
-    Args { charter, kit: kit_dir, pending, study, digest, show, withdraw: withdrawn, budget }: Args,
+    Args { charter, kit: kit_dir, pending, study, digest, show, unpack, withdraw: withdrawn, budget }: Args,
     output: Output,
 ) -> Result<()> {
     let approvals = Approvals::in_kit(&kit_dir);
@@ -55,12 +63,18 @@ pub async fn run(
         return pending::list(&kit_dir, output).await;
     }
     if let Some(study) = withdrawn {
-        return withdraw(&approvals, &study, output).inspect(|()| erase_secrets_of_left_studies(&kit_dir));
+        return withdraw(&approvals, &study, output).inspect(|()| tidy(&kit_dir));
     }
     let kit = Kit::load(&kit_dir)?;
-    let signed = match study.zip(digest) {
+    let is_fetched = study.is_some();
+    let (signed, code) = match study.zip(digest) {
         Some((study, digest)) => pending::fetch(&kit, &study, digest).await?,
-        None => read_charter(&charter.expect("clap requires a charter or another option"), &kit)?,
+        None => {
+            let path = charter.expect("clap requires a charter or another option");
+            let signed = read_charter(&path, &kit)?;
+            let code = charter_file::read_code(&path, &signed.body)?;
+            (signed, code)
+        }
     };
     let (charter, runs) = (&signed.body, runs_of(&signed));
     let (study, digest) = (&charter.name, charter.terms_digest());
@@ -71,6 +85,8 @@ pub async fn run(
     let approved_before = Vec::from_iter(approved_before.map(|run| run.name.clone()));
     let policy = Policy::in_kit(&kit_dir)?;
     let verdict = policy.check(charter, &kit.name());
+    let review = code.as_ref().map(|code| Review::new(&kit_dir, charter, code));
+    unpack.map(|folder| code::unpack(code.as_ref(), &folder)).transpose()?;
     let outcome = if show {
         let standing = match approved_before.len() {
             0 => "Nothing was approved".into(),
@@ -94,8 +110,28 @@ pub async fn run(
             kit.name()
         );
         verdict?;
+        // A hospital without another study may not be on the roster yet, and has nothing that this could collide with.
+        let has_others =
+            approvals.studies()?.iter().any(|it| approved_as(&approvals, it) != Some(charter.digest()));
+        let earlier = if has_others && charter.revision.is_none() {
+            Earlier::ask(&kit).await
+        } else {
+            Earlier::default()
+        };
+        earlier.check_can_start(charter)?;
         let charged = budget.charge(&kit_dir, &runs)?;
-        approve(&approvals, &runs)? + &charged
+        let kept = code.as_ref().map(|code| ApprovedCode::in_kit(&kit_dir).keep(&runs, code)).transpose()?;
+        let mut outcome = approve(&approvals, &runs)? + &charged;
+        drop(kept);
+        let ended = if is_fetched { earlier.end_used_up_approvals(&kit_dir, &runs)? } else { Vec::new() };
+        if !ended.is_empty() {
+            outcome += &format!(
+                "\nThese studies have had all their rounds, so their approvals have ended: {}.",
+                list(&ended)
+            );
+            tidy(&kit_dir);
+        }
+        outcome
     };
     let consent = if kit.role() == Role::Site && charter.shown_sites.contains(&kit.name()) {
         format!("{}\n\n", plain_words::choosing::consent(&kit.name()))
@@ -104,13 +140,23 @@ pub async fn run(
     };
     let approved = !show || !approved_before.is_empty();
     output.print(
-        json!({ "study": study, "digest": digest, "approved": approved, "shows_own_figures": !consent.is_empty(), "terms": charter }),
+        json!({ "study": study, "digest": digest, "approved": approved, "shows_own_figures": !consent.is_empty(), "terms": charter, "code": review.as_ref().map(Review::to_json) }),
         format!(
-            "{}\n\nYour policy ({}): {policy}.\n\n{consent}{outcome}",
+            "{}\n\n{}Your policy ({}): {policy}.\n\n{}{consent}{outcome}",
             plain_words::charter::describe(charter),
-            kit_dir.join(Policy::FILE).display()
+            review.as_ref().map(|it| it.describe(show)).unwrap_or_default(),
+            kit_dir.join(Policy::FILE).display(),
+            code::describe_records(&policy, charter)
         ),
     )
+}
+
+/// Removes the secrets and the code of studies that are no longer approved.
+fn tidy(kit: &Path) {
+    erase_secrets_of_left_studies(kit);
+    if let Err(error) = ApprovedCode::in_kit(kit).tidy() {
+        eprintln!("warning: code that is no longer approved stays in the kit: {error:#}");
+    }
 }
 
 /// It needs nothing else of the kit, so that no damage there keeps a hospital in a study.

@@ -7,7 +7,10 @@ use serde_json::json;
 use wardround_client::Client;
 use wardround_identity::{Approvals, Digest, Kit, Name, Signed};
 use wardround_program::output::Output;
+use wardround_protocol::code::Code;
 use wardround_protocol::{Charter, Charters};
+
+use crate::plain_words::code::quote;
 
 /// Lists what the hospital has not approved, in the studies that have not finished.
 pub async fn list(kit_dir: &Path, output: Output) -> Result<()> {
@@ -24,10 +27,11 @@ pub async fn list(kit_dir: &Path, output: Output) -> Result<()> {
                 (&charter.name, charter.terms_digest(), charter.revision_number());
             let what =
                 if revision == 0 { study.to_string() } else { format!("Revision {revision} of {study}") };
-            pending.push(json!({ "study": study, "digest": digest, "revision": revision }));
+            pending.push(json!({ "study": study, "digest": digest, "revision": revision, "purpose": charter.purpose, "code": charter.code() }));
             lines.push(format!(
-                "{what}: read it with `wardround approve --study {study} --digest {digest} --show`."
+                "{what}: read it with `wardround approve --study {study} --digest {digest} --show`, and approve it without --show."
             ));
+            lines.extend(charter.purpose.as_deref().map(|it| quote(it).trim_end().into()));
         }
     }
     let text = if lines.is_empty() {
@@ -38,8 +42,8 @@ pub async fn list(kit_dir: &Path, output: Output) -> Result<()> {
     output.print(json!({ "pending": pending }), text)
 }
 
-/// The study's charter or revision that has this digest. No node could give other terms under it.
-pub async fn fetch(kit: &Kit, study: &Name, digest: Digest) -> Result<Signed<Charter>> {
+/// The study's charter or revision that has this digest, and its code. No node could give other terms under it.
+pub async fn fetch(kit: &Kit, study: &Name, digest: Digest) -> Result<(Signed<Charter>, Option<Code>)> {
     let mut all = ask(kit).await?.into_iter().flat_map(|it| it.history.into_iter().chain(it.proposed));
     let signed = all.find(|it| it.body.name == *study && it.body.terms_digest() == digest).with_context(|| {
         format!("the cluster has no charter of {study} with that digest for this hospital; see `wardround approve --pending`")
@@ -48,7 +52,12 @@ pub async fn fetch(kit: &Kit, study: &Name, digest: Digest) -> Result<Signed<Cha
         signed.verify(&kit.root).is_ok(),
         "that charter was not signed by this alliance's root; tell the alliance"
     );
-    Ok(signed)
+    let Some(code) = signed.body.code() else { return Ok((signed, None)) };
+    let archive = Client::new(kit).code(code).await?;
+    Ok((
+        signed,
+        Some(Code::read_signed(archive, code).context("the signed code cannot be used; tell the alliance")?),
+    ))
 }
 
 async fn ask(kit: &Kit) -> Result<Vec<Charters>> {

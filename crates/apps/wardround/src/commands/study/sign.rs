@@ -5,14 +5,20 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use wardround_identity::{Name, Root, Signed, Time};
+use wardround_ledger::Rejection;
 use wardround_plan::ClipNorm;
 use wardround_program::files;
 use wardround_program::output::Output;
-use wardround_protocol::{Charter, Definition, Restoration, RestoreWaiver, RevisionOptions, StudyFile};
+use wardround_protocol::code::Code;
+use wardround_protocol::{
+    Charter, Definition, Restoration, RestoreWaiver, RevisionOptions, StudyFile, TrainerTable,
+};
 
 use super::series::Run;
+use crate::charter_file;
 use crate::plain_words::weight_cap::TypicalSite;
 use crate::plain_words::{self, privacy, teams};
+use crate::session::Session;
 
 #[derive(clap::Args)]
 pub struct RevisionArgs {
@@ -80,13 +86,52 @@ pub fn charter(
     output: Output,
 ) -> Result<()> {
     let root = Root::load(root)?;
-    let definition = define(study, revision, &root)?;
+    let (file, definition) = define(study, revision, &root)?;
     let cap = describe_cap_for(&definition, samples)? + &teams::describe_price(&definition, samples);
-    let charter = root.sign(definition.charter);
-    keep_earlier_charter(out, &charter.body)?;
-    files::write_json(out, &charter)?;
+    let (charter, files) = sign_and_write(&root, &file, definition.charter, out)?;
     let heaviest = typical_site.beside_the_heaviest(charter.body.max_weight, charter.body.least_quorum);
     heaviest.warn_if_it_carries_most();
+    let act = if charter.body.revision.is_some() { "revise" } else { "start" };
+    let (terms, share, out) =
+        (plain_words::charter::describe(&charter.body), heaviest.describe(), out.display());
+    let text = format!(
+        "{terms}\n- One hospital has {share}.{cap}\n\n\
+         {files}Give {out} to the operator for `study {act}`. Hospitals then find it with `approve --pending`."
+    );
+    output.print(&charter.body, text)
+}
+
+/// Signs for `study start --root`. A name that is in use is refused first, so that its charter's file stays.
+pub async fn for_a_start(study: &Path, root: &Path, out: &Path, session: &Session) -> Result<()> {
+    let (root, file) = (Root::load(root)?, StudyFile::load(study)?);
+    ensure!(
+        file.runs.is_none(),
+        "one signature covers all runs of a series; sign it with `wardround study sign`"
+    );
+    let charter = file.define(Time::now())?.charter;
+    let started = session.client()?.through_a_majority().status().await?.studies;
+    ensure!(!started.contains(&charter.name), Rejection::NameTaken(charter.name));
+    let (_, files) = sign_and_write(&root, &file, charter, out)?;
+    eprintln!("{files}The signed charter is in {}. Keep it, since a revision needs it.", out.display());
+    Ok(())
+}
+
+/// Also returns a paragraph on the files of the code, which is empty if there is none.
+fn sign_and_write(
+    root: &Root,
+    file: &StudyFile,
+    charter: Charter,
+    out: &Path,
+) -> Result<(Signed<Charter>, String)> {
+    let selected = file.trainer.as_ref().map(TrainerTable::read).transpose()?;
+    let code = selected.as_ref().map(|it| &it.code);
+    ensure!(
+        code.map(Code::digest) == charter.code(),
+        "the code changed while it was being signed; sign it again"
+    );
+    let charter = root.sign(charter);
+    keep_earlier_charter(out, &charter.body)?;
+    charter_file::write(out, &charter, code)?;
     if matches!(charter.body.limits.clip_norm, ClipNorm::Median { ceiling: f32::MAX, .. }) {
         eprintln!(
             "warning: clip_norm = \"median\" has no ceiling. Sites cannot check the median that they are told, so a \
@@ -95,21 +140,16 @@ pub fn charter(
         );
     }
     privacy::warn_if_unsuitable(&charter.body);
-    let act = if charter.body.revision.is_some() { "revise" } else { "start" };
-    let (terms, share, out) =
-        (plain_words::charter::describe(&charter.body), heaviest.describe(), out.display());
-    let text = format!(
-        "{terms}\n- One hospital has {share}.{cap}\n\n\
-         Give {out} to the operator for `study {act}`, and to each hospital for `approve`."
-    );
-    output.print(&charter.body, text)
+    Ok((charter, selected.map(|it| plain_words::code::describe_selection(&it) + "\n").unwrap_or_default()))
 }
 
-fn define(study: &Path, args: RevisionArgs, root: &Root) -> Result<Definition> {
+fn define(study: &Path, args: RevisionArgs, root: &Root) -> Result<(StudyFile, Definition)> {
     let RevisionArgs { revises, expose, renew_teams, run } = args;
     let Some(path) = revises else {
         ensure!(!run.is_given(), "one signature covers all runs of a series; give --run only with --revises");
-        return Ok(StudyFile::load(study)?.define(Time::now())?);
+        let file = StudyFile::load(study)?;
+        let definition = file.define(Time::now())?;
+        return Ok((file, definition));
     };
     let old = run.charter(&path)?;
     ensure!(
@@ -118,7 +158,9 @@ fn define(study: &Path, args: RevisionArgs, root: &Root) -> Result<Definition> {
         path.display()
     );
     let options = RevisionOptions { exposes: expose.map(FromIterator::from_iter), renews_teams: renew_teams };
-    Ok(run.file(study)?.define_revision(&old.body, options, Time::now())?)
+    let file = run.file(study)?;
+    let definition = file.define_revision(&old.body, options, Time::now())?;
+    Ok((file, definition))
 }
 
 /// Copies a charter that `out` holds already to a name of its own. Its study may be running, and needs it for every
@@ -136,7 +178,8 @@ fn keep_earlier_charter(out: &Path, new: &Charter) -> Result<()> {
         out.display()
     );
     let copy = path.with_file_name(format!("{stem}.earlier-{:.12}.json", earlier.body.terms_digest()));
-    files::write_json(&copy, &earlier)?;
+    let code = charter_file::read_code(&path, &earlier.body).ok().flatten();
+    charter_file::write(&copy, &earlier, code.as_ref())?;
     eprintln!("note: the charter of {old} that was in {} is now {}", out.display(), copy.display());
     Ok(())
 }

@@ -64,6 +64,9 @@ impl OldCharter {
             shown_sites: old.shown_sites,
             accepted_risks: old.accepted_risks,
             local_from: None,
+            purpose: None,
+            data: None,
+            trainer: None,
             revision: None,
             read_from: Some(Arc::new(self.clone())),
         }

@@ -56,8 +56,34 @@ impl Copier<'_> {
         self.sound_files.forget_changed();
         let mut lacking = self.copy_from(Source::Nodes, snapshot.versions()).await?;
         lacking.extend(self.copy_from(Source::Archive, snapshot.archived_versions()).await?);
+        lacking.extend(self.copy_code(snapshot.code()).await?);
         // One model can be several versions.
         lacking.retain(|&hash| !self.sound_files.has(&self.folder.model(hash)));
+        Ok(lacking)
+    }
+
+    async fn copy_code(&self, archives: &BTreeSet<Digest>) -> Result<BTreeSet<Digest>> {
+        let (mut client, mut lacking) = (self.session.client()?, BTreeSet::new());
+        for &digest in archives {
+            let path = self.folder.model(digest);
+            if self.sound_files.has(&path) || self.sound_files.check(&path, digest).await {
+                continue;
+            }
+            match client.code(digest).await {
+                Ok(archive) => {
+                    let mut file = self.folder.new_file(&path)?;
+                    blocking(move || file.append(&archive).and_then(|()| file.finish())).await?;
+                    self.sound_files.note(&path);
+                    self.holds.note_progress();
+                }
+                Err(error @ Error::Unavailable(_)) => {
+                    tracing::warn!("the code {digest} is not in the backup: {error}");
+                    lacking.insert(digest);
+                    client = client.with_timeout(Duration::ZERO);
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
         Ok(lacking)
     }
 

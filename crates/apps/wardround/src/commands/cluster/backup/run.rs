@@ -67,6 +67,11 @@ impl<'a> Backer<'a> {
             if lacks_a_state { " and a study's optimizer state" } else { "" }
         );
         ensure!(
+            snapshot.code().is_disjoint(&lacking),
+            "{path} lacks a study's code, so it can be restored only with --skip-damaged-versions; back up again, and if no \
+             node has that code any more, keep the older backups that do"
+        );
+        ensure!(
             missing == 0,
             "{path} can be restored, but it lacks {missing} of the archived versions; mend the archive, and back up again"
         );
