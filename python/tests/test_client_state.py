@@ -5,6 +5,7 @@ import textwrap
 
 import pytest
 
+from agent import Agent
 from alliance import command
 from cluster import wait_for
 from test_framework_facts import NOTE, desk, flower_site, loop, notes, play, site  # noqa: F401
@@ -80,6 +81,22 @@ def test_flowers_lost_state_is_refused_until_it_is_given_up(frameworks_python, m
     file.with_name("given-up-2").touch()
     with flower_site(frameworks_python, KEEP) as agent:
         assert [step(agent, model, version=it) for it in (2, 3)] == [1, 2]
+
+
+def test_sites_without_names_share_no_state(frameworks_python, capfd):
+    script = FLOWER_APP + f"wardround.flower.run(training(None), {KEEP})"
+    with Agent(["env", "-u", "WARDROUND_SITE", frameworks_python, "-c", script]) as agent:
+        assert agent.process.wait(300) == 1
+    assert "its own --state-folder" in capfd.readouterr().err
+
+
+def test_a_full_disk_empties_old_states_but_not_the_one_in_use(frameworks_python, model):
+    no_room = (
+        "__import__('unittest.mock').mock.patch('shutil.disk_usage', **{'return_value.free': 0}).start()"
+    )
+    with flower_site(frameworks_python, f"samples={no_room} and 90, state='keep'") as agent:
+        assert [step(agent, model, version=it) for it in (0, 1, 2, 2, 3)] == [1, 2, 3, 3, 4]
+        assert "state-1" in refusal(agent, model, version=5, last_counted=4, returns=[[5, 1]])
 
 
 FLOWER = """

@@ -17,6 +17,7 @@ from flwr.common.serde import recorddict_from_proto, recorddict_to_proto
 from flwr.proto.recorddict_pb2 import RecordDict as Message
 
 from .._adapting import Trial, UnsupportedError, site_name, warn_once
+from .._link import has_agent
 from .._task import Task
 from .._writing import Kind, replacing
 
@@ -30,6 +31,11 @@ class LostStateError(UnsupportedError):
 class KeptState:
     def __init__(self, folder: str | os.PathLike[str] | None) -> None:
         if folder is None:
+            if has_agent() and not site_name():
+                raise UnsupportedError(
+                    "a launcher has dropped the variable WARDROUND_SITE, so sites might share their kept "
+                    "state; have it pass that on, or give this site its own --state-folder"
+                )
             home = os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state"
             folder = Path(trial.workspace if (trial := Trial.find()) else home, "wardround-flower")
         self._root = Path(folder).absolute()
