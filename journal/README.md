@@ -34,6 +34,9 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Limits on one site's update](limits.md)
 - [Versions that one site holds back](held-back.md)
 - [Sites are counted in fixed teams](teams.md)
+- [Teams that a study has lost sight of](lost-teams.md)
+  - [A newcomer can be put beside sites that an earlier sum has shown](bug-newcomer-beside-exposed-sites.md)
+  - [A restore from before the first round forgets the weights of a study that needs all its sites](bug-restore-forgets-weights.md)
 - [A team's uploads wait for each other at the nodes](parking.md)
 - [Deciding the retry rule](retry-rule.md)
 - [Opening the size histograms before the updates](votes-first.md)
@@ -658,8 +661,6 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A replica that is resumed with its memory skips the recovery gate](bug-resumed-with-memory.md)
 - [A replica that lies can destroy the log](bug-lying-replica.md)
 - [If two replicas restart while the third is down, a wrong clock on one misdates audit lines](bug-two-clocks-disagree.md)
-- [A newcomer can be put beside sites that an earlier sum has shown](bug-newcomer-beside-exposed-sites.md)
-- [A restore from before the first round forgets the weights of a study that needs all its sites](bug-restore-forgets-weights.md)
 - [A restore with a fresh kit forgets the revocations and convictions after its backup](bug-restore-forgets-revocations.md)
 - [A retry in which another site is the idle one shows the nodes two sites' updates](bug-idle-sites-swap.md)
 - [A round can be lost for want of holders while a quorum is online](bug-too-few-holders.md)

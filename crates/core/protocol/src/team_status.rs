@@ -60,7 +60,8 @@ pub enum TeamCause {
     Resting,
     /// Their samples have changed since their teams formed.
     NewSamples,
-    /// They have no team, and may have had one after the backup from which the cluster was restored.
+    /// They have no team, and one of them may have had one: after the backup from which the cluster was restored, or in an
+    /// earlier study.
     Restored,
 }
 
@@ -126,9 +127,9 @@ impl fmt::Display for TeamNote {
             ),
             TeamCause::Restored => write!(
                 f,
-                "No team: {sites}. They may have had teams after the backup from which the cluster was restored, and other \
-                 teams could show their updates. So they form teams only once they have all approved a revision, which \
-                 the root makes with `wardround study sign --revises --renew-teams` and then `wardround study revise`."
+                "No team: {sites}. Some may have had teams after the backup from which the cluster was restored, or in an \
+                 earlier study, and other teams could show their updates. So they form teams only once they have approved \
+                 a revision, which the root makes with {RENEW}."
             ),
             TeamCause::Absent => write!(f, "No team yet, and offline: {sites}."),
             TeamCause::NoSamples => write!(f, "No team, because their trainers declare no samples: {sites}."),

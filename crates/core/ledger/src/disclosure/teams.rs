@@ -1,5 +1,7 @@
 //! A study's record of its teams. [`wardround_disclosure`] has the rule itself.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use wardround_disclosure::{Idleness, Rule, SiteWeights, Team, Teams, Unfit};
 use wardround_identity::Name;
@@ -22,9 +24,10 @@ pub(crate) struct TeamRecord {
     pub awaits_revision: bool,
     /// The teams of earlier studies that had no site in this one. A revision that adds one of their sites exposes that team.
     pub left_behind: Teams,
-    /// The cluster was restored from a backup, which may lack teams that had formed. Cutting their sites anew could show
-    /// most of them, so a site without a team gets one only once a revision has named all such sites.
-    pub may_lack_teams: bool,
+    /// Set for good once a site without a team may have been in a sum: after a restore, or when a site of an earlier study
+    /// comes back without its team. Cutting such sites anew could show them and their new mates. So a team then forms only
+    /// while revisions have exposed every site that has none, and these are the sites that they have exposed since.
+    pub exposed_since_loss: Option<BTreeSet<Name>>,
 }
 
 impl TeamRecord {
@@ -49,7 +52,7 @@ impl TeamRecord {
     }
 
     pub fn note_cluster_restored(&mut self) {
-        (self.may_lack_teams, self.idleness) = (true, self.idleness.after_a_restore());
+        (self.exposed_since_loss, self.idleness) = (Some(BTreeSet::new()), self.idleness.after_a_restore());
     }
 
     pub fn add(&mut self, teams: Vec<Team>, audit: &mut Audit) {

@@ -23,8 +23,8 @@ pub(super) struct Change {
     pub teams: Option<Teams>,
     pub exposed: BTreeSet<Name>,
     pub frees_clipping: bool,
-    /// Whether it names all the sites whose teams a backup may lack.
-    pub names_lost_teams: bool,
+    /// Whether it lets in a site of an earlier study without that site's team.
+    pub loses_a_team: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -63,12 +63,13 @@ impl Study {
 
         let returning =
             self.teams.left_behind.iter().filter(|it| it.sites().any(|it| new.members.has_site(it)));
-        exposed.extend(returning.flat_map(Team::sites).cloned());
+        let returning = Vec::from_iter(returning.flat_map(Team::sites).cloned());
+        let loses_a_team = !returning.is_empty() || self.starts_with_a_former_site(new);
+        exposed.extend(returning);
         let adds_a_site = weights.keys().any(|site| self.teams_to_mend().team_of(site).is_none());
-        let names_lost_teams = (revision.renews_teams || adds_a_site && !self.teams_to_mend().is_empty())
-            && self.may_have_lost_teams(roster);
-        if names_lost_teams {
-            exposed.extend(self.sites_without_a_team(roster));
+        let gives_teams = revision.renews_teams || adds_a_site && !self.teams_to_mend().is_empty();
+        if gives_teams && (loses_a_team || self.may_have_lost_teams(roster)) {
+            exposed.extend(self.unexposed_sites_without_a_team(roster));
         }
 
         let clipped =
@@ -92,7 +93,7 @@ impl Study {
             .retain(|it| new.members.has_site(it) && !is_shut_out(it) && !proposal.consents.contains_key(it));
         Outlook {
             awaited,
-            change: change.map(|change| Change { exposed, frees_clipping, names_lost_teams, ..change }),
+            change: change.map(|change| Change { exposed, frees_clipping, loses_a_team, ..change }),
         }
     }
 

@@ -199,18 +199,16 @@ impl Study {
         self.revisions.proposal.as_ref().map_or(&self.charter, |it| &it.charter).body.revision_number()
     }
 
-    fn revise(
-        &mut self,
-        Change { teams, exposed, frees_clipping, names_lost_teams }: Change,
-        audit: &mut Audit,
-    ) {
+    fn revise(&mut self, Change { teams, exposed, frees_clipping, loses_a_team }: Change, audit: &mut Audit) {
         let old = self.charter.body.clone();
         self.revisions.adopt(&mut self.charter);
         let new = &self.charter.body;
         let revision = new.revision.as_deref().expect("only a revision is proposed");
         self.teams.left_behind =
             self.teams.left_behind.keeping(|it| !it.sites().any(|it| new.members.has_site(it)));
-        self.teams.may_lack_teams &= !names_lost_teams;
+        if loses_a_team || self.teams.exposed_since_loss.is_some() {
+            self.teams.exposed_since_loss.get_or_insert_default().extend(exposed.iter().cloned());
+        }
         audit.record(Event::Revised {
             revision: revision.number,
             terms: new.terms_digest(),

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use wardround_disclosure::{Counting, SiteWeights, Team, Teams, Unfit};
 use wardround_identity::{Name, Time};
-use wardround_protocol::{AbortReason, Event, Stage};
+use wardround_protocol::{AbortReason, Charter, Event, Stage};
 
 use super::Study;
 use crate::alliance::audit::Audit;
@@ -28,23 +28,26 @@ impl Study {
         self.teams().with(self.teams.left_behind.iter().cloned())
     }
 
-    /// The sites that have no team, of all that any of its charters has let in.
-    pub(super) fn sites_without_a_team(&self, roster: &Roster) -> BTreeSet<Name> {
+    /// The sites that have no team and that no revision has exposed since a loss, of all that any charter has let in.
+    pub(super) fn unexposed_sites_without_a_team(&self, roster: &Roster) -> BTreeSet<Name> {
         let enrolled = || roster.sites().map(|(site, _)| site.clone()).collect();
+        let is_exposed = |site: &Name| self.teams.exposed_since_loss.iter().any(|it| it.contains(site));
         let mut sites = self.members_ever().sites.unwrap_or_else(enrolled);
-        sites.retain(|site| self.teams_to_keep().team_of(site).is_none());
+        sites.retain(|site| self.teams_to_keep().team_of(site).is_none() && !is_exposed(site));
         sites
     }
 
-    /// Whether those sites may have had teams that the cluster's backup lacks. A study that has always needed all its sites
-    /// can only have had the one team that it would form again.
+    /// Whether the sites without a team must wait for a revision, since they may have had teams that the study has lost.
     pub(super) fn may_have_lost_teams(&self, roster: &Roster) -> bool {
-        let needs_all = || {
-            let sites = self.sites_without_a_team(roster).len();
-            let mut charters = self.revisions.earlier.iter().chain([&self.charter]);
-            self.teams_to_keep().is_empty() && charters.all(|it| sites <= it.body.least_quorum as usize)
-        };
-        self.teams.may_lack_teams && self.charter.body.has_teams() && !needs_all()
+        self.teams.exposed_since_loss.is_some()
+            && self.charter.body.has_teams()
+            && !self.unexposed_sites_without_a_team(roster).is_empty()
+    }
+
+    /// Whether the first teams under this charter would take in a site that a revision of an earlier study has removed.
+    pub(super) fn starts_with_a_former_site(&self, charter: &Charter) -> bool {
+        let teams = self.teams_to_keep();
+        teams.is_empty() && teams.former_sites().iter().any(|site| charter.members.has_site(site))
     }
 
     pub(crate) fn counting(&self) -> Counting<'_> {
@@ -141,10 +144,16 @@ impl Study {
     pub(crate) fn inherit_teams(&mut self, earlier: &Study, teams: Teams) {
         let is_left_behind = |team: &Team| !teams.iter().any(|taken| taken == team);
         self.teams.left_behind = earlier.teams_ever().keeping(is_left_behind);
-        if !teams.is_empty() {
+        self.teams.exposed_since_loss = earlier.teams.exposed_since_loss.clone();
+        if teams.is_empty() {
+            // It still has the former sites.
+            self.teams.teams = teams;
+        } else {
             self.teams.inherited = Some((earlier.name().clone(), teams));
             self.teams.idleness = earlier.teams.idleness.for_other_teams();
-            self.teams.may_lack_teams = earlier.teams.may_lack_teams;
+        }
+        if self.starts_with_a_former_site(&self.charter.body) {
+            self.teams.exposed_since_loss.get_or_insert_default();
         }
     }
 

@@ -29,7 +29,7 @@ fn exposed(rig: &Rig) -> Vec<usize> {
 }
 
 /// Restores the backup that is taken now, once these weights have formed teams.
-pub fn lose_teams(rig: &mut Rig, weights: &[u32]) {
+fn lose_teams(rig: &mut Rig, weights: &[u32]) {
     let backup = Backup::of(&rig.ledger);
     rig.order(Decision::FormTeams(weighing(weights)));
     restore(rig, &backup);
@@ -89,12 +89,42 @@ fn the_teams_of_the_backup_go_on_and_only_the_latecomers_wait() {
     assert!(matches!(outcome, Outcome::Rejected(Rejection::UnsafeRevision(why)) if why.contains("site-05")));
 }
 
+/// The sums before and after the restore would differ by a multiple of one site's update.
 #[test]
-fn a_study_that_needs_all_its_sites_forms_its_one_team_again_by_itself_and_waits_for_each() {
-    let mut rig = study_with_teams(5, 5, |_| {});
-    lose_teams(&mut rig, &NINE[..5]);
-    assert_eq!(rig.decide(Decision::FormTeams(weighing(&NINE[..4]))), Outcome::NoOp);
-    rig.order(Decision::FormTeams(weighing(&NINE[..5])));
+fn a_study_that_needs_all_its_sites_waits_too_since_their_weights_may_have_changed() {
+    let mut rig = study_with_teams(3, 3, |_| {});
+    lose_teams(&mut rig, &[300, 200, 100]);
+    assert_eq!(rig.decide(Decision::FormTeams(weighing(&[300, 200, 150]))), Outcome::NoOp);
+    rig.revise(&[300, 200, 150], |_, revision| revision.renews_teams = true);
+    assert_eq!(rig.decide(Decision::FormTeams(weighing(&[300, 200]))), Outcome::NoOp);
+    rig.order(Decision::FormTeams(weighing(&[300, 200, 150])));
+    assert_eq!(exposed(&rig), [0, 1, 2]);
+}
+
+/// Its mates' sums from before the restore could be taken off its team's.
+#[test]
+fn a_newcomer_gets_no_team_with_sites_whose_teams_a_restore_has_lost_until_it_is_named_too() {
+    let mut rig = study_with_teams(9, 3, |_| {});
+    lose_teams(&mut rig, &[100; 9]);
+    rig.revise(&[100; 9], |_, revision| revision.renews_teams = true);
+    rig.revise(&[100; 10], |charter, revision| {
+        charter.members.sites.as_mut().unwrap().insert(name(9));
+        revision.exposes = Exposed::NOBODY;
+    });
+    assert_eq!(rig.decide(Decision::FormTeams(weighing(&[100; 10]))), Outcome::NoOp);
+    rig.revise(&[100; 10], |_, revision| revision.renews_teams = true);
+    rig.order(Decision::FormTeams(weighing(&[100; 10])));
+    assert_eq!(exposed(&rig), [9]);
+}
+
+/// The earlier study's sums have the two, so the newcomer would be the only unknown of its team.
+#[test]
+fn a_newcomer_is_named_if_it_joins_with_sites_of_a_team_that_was_left_behind() {
+    let mut rig = in_teams(&NINE, 3);
+    continue_with(&mut rig, 9, 3);
+    rig.order(Decision::FormTeams(weighing(&NINE)));
+    rig.revise(&[500; 10], |charter, _| charter.members.sites = Some([0, 1, 2, 3, 4, 9].map(name).into()));
+    assert_eq!(exposed(&rig), [3, 4, 5, 9]);
 }
 
 #[test]

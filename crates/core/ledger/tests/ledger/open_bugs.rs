@@ -88,28 +88,3 @@ fn a_study_goes_on_by_itself_if_all_updates_grow_after_a_lost_sum_that_clipped_a
     let is_saved = (0..6).any(|_| saves(&mut rig, &[60; 5], 0..5));
     assert!(is_saved, "known issue: grown-updates-wait: six rounds were repeated");
 }
-
-/// The sums before and after the restore then differ by a multiple of one site's update.
-#[test]
-#[should_panic(expected = "known issue: restore-forgets-weights")]
-fn a_study_of_all_its_sites_keeps_its_weights_after_a_restore_from_before_its_first_round() {
-    let mut rig = study_with_teams(3, 3, |_| {});
-    crate::lost_teams::lose_teams(&mut rig, &[300, 200, 100]);
-    let outcome = rig.decide(wardround_ledger::Decision::FormTeams(weighing(&[300, 200, 150])));
-    assert_eq!(outcome, Outcome::NoOp, "known issue: restore-forgets-weights: the team has other weights");
-}
-
-/// Its mates' sums from before the restore can be taken off its team's.
-#[test]
-#[should_panic(expected = "known issue: newcomer-beside-exposed-sites")]
-fn a_newcomer_gets_no_team_with_sites_whose_teams_a_restore_has_lost() {
-    let mut rig = study_with_teams(9, 3, |_| {});
-    crate::lost_teams::lose_teams(&mut rig, &[100; 9]);
-    rig.revise(&[100; 9], |_, revision| revision.renews_teams = true);
-    rig.revise(&[100; 10], |charter, revision| {
-        charter.members.sites.as_mut().unwrap().insert(name(9));
-        revision.exposes = wardround_protocol::Exposed::NOBODY;
-    });
-    rig.order(wardround_ledger::Decision::FormTeams(weighing(&[100; 10])));
-    assert!(!rig.teams().concat().contains(&9), "known issue: newcomer-beside-exposed-sites: it has one");
-}

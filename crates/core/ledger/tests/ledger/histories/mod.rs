@@ -15,7 +15,7 @@ use std::time::Duration;
 use rand::prelude::*;
 use rayon::prelude::*;
 use wardround_fixtures::CurrentStudy;
-use wardround_ledger::{Decision, Study};
+use wardround_ledger::{Command, Decision, Round, Study};
 use wardround_plan::{ClipNorm, Forecast};
 use wardround_protocol::{AbortReason, Charter, Risk, SiteMessage, Stage};
 
@@ -194,6 +194,9 @@ impl History {
             } else if self.idle.contains(&site) && rig.must_move(site) {
                 rig.withdraw_as_idle(site);
             } else if rig.welcomes(site) {
+                if rig.ledger.round().is_some_and(Round::parks_uploads) {
+                    rig.apply(Command::Park(rig.upload(site, |_| {}).body));
+                }
                 rig.accept([site]);
                 counted.push(site);
             }

@@ -88,14 +88,7 @@ impl Alliance {
         self.arrived.extend((0..self.samples.len()).filter(|_| self.rng.random_ratio(3, 4)));
     }
 
-    /// `open_bugs` has the one case that is left out: a study of all its sites, with a backup from before its first round.
     fn change_samples(&mut self) {
-        let is_empty = |(backup, _): &(Backup, _)| backup.studies().iter().any(|it| it.teams().is_empty());
-        let charter = &self.study().charter.body;
-        let sites = charter.members.sites.as_ref().map_or(self.samples.len() + 1, BTreeSet::len);
-        if sites <= charter.least_quorum as usize && self.backups.iter().any(is_empty) {
-            return;
-        }
         let site = self.some_site();
         self.samples[site] = (f64::from(self.samples[site]) * self.rng.random_range(0.5..2.0)) as u32;
     }

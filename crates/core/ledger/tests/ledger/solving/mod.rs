@@ -3,7 +3,7 @@
 //! The [observer] reads the audit lines of every cluster that there ever was, and knows which sites were idle. It takes each
 //! site's update to be the same in all sums, which is the worst case. It shares no code with the rule that it checks.
 //!
-//! `HISTORIES=10000` plays more of them, and `SEED=7` plays only that one and prints its lines.
+//! `HISTORIES=10000` plays more of them, `FIRST_SEED=10000` plays others, and `SEED=7` plays only that one and prints its lines.
 
 mod acts;
 mod algebra;
@@ -27,6 +27,8 @@ use crate::rig::*;
 const EVENTS: &[&str] = &[
     "dropout",
     "left out",
+    "parked upload accepted",
+    "parked upload left out",
     "broken team kept from the seal",
     "retry after an opened sum",
     "rejected model",
@@ -50,7 +52,8 @@ const EVENTS: &[&str] = &[
 #[test]
 fn no_combination_of_opened_sums_separates_a_site_from_its_team() {
     let count = std::env::var("HISTORIES").map_or(90, |count| count.parse().unwrap());
-    let seeds = crate::histories::traced_seed().map_or(0..count, |seed| seed..seed + 1);
+    let first: u64 = std::env::var("FIRST_SEED").map_or(0, |first| first.parse().unwrap());
+    let seeds = crate::histories::traced_seed().map_or(first..first + count, |seed| seed..seed + 1);
     let plan = |seed| Plan::new(seed, if seed % 1000 == 999 { 300 } else { [3, 5, 12][seed as usize % 3] });
     let summary = Summary::of(seeds.map(plan).collect());
     println!("{summary:#?}");

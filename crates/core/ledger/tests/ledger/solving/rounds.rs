@@ -3,7 +3,7 @@
 use rand::prelude::*;
 use wardround_fixtures::CurrentStudy;
 use wardround_identity::Digest;
-use wardround_ledger::{Decision, Study};
+use wardround_ledger::{Command, Decision, Study};
 use wardround_protocol::{AbortReason, SiteEvent, SiteMessage, Stage};
 use wardround_secagg::Secret;
 
@@ -51,6 +51,10 @@ impl Alliance {
         self.upload(&sites)?;
         let accepted = self.rig.ledger.round()?.progress().accepted;
         let has_a_broken_team = !self.sites_of_broken_teams().is_empty();
+        let round = self.rig.ledger.round()?;
+        if sites.iter().any(|&site| round.waits_for_a_mate(&name(site))) {
+            self.observer.note("parked upload left out");
+        }
         self.rig.decide(Decision::Close);
         for node in boot_ids(&[0, 1]) {
             self.rig.ledger.round()?;
@@ -134,11 +138,28 @@ impl Alliance {
         let accepted = self.rig.ledger.round()?.progress().accepted;
         batch.retain(|&site| !accepted.contains(&name(site)) && self.rig.welcomes(site));
         batch.shuffle(&mut self.rng);
+        self.park_some(&mut batch);
         for sites in batch.chunks(batch.len() / 3 + 1) {
             let batch = self.rig.batch(sites.iter().copied());
             self.rig.judge(&batch);
         }
         Some(())
+    }
+
+    /// In every other call the nodes park these uploads, and keep only those in the `batch` that they may add. A node has
+    /// sometimes lost one, or adds one without waiting, as it does when its disk is short of room.
+    fn park_some(&mut self, batch: &mut Vec<usize>) {
+        if self.rng.random() {
+            return;
+        }
+        for &site in batch.iter() {
+            self.rig.apply(Command::Park(self.rig.upload(site, |_| {}).body));
+        }
+        let round = self.rig.ledger.round().unwrap();
+        batch.retain(|&site| round.may_add(&name(site), |_, _| true) != self.rng.random_ratio(1, 30));
+        if batch.iter().any(|&site| round.has_parked(&name(site))) {
+            self.observer.note("parked upload accepted");
+        }
     }
 
     fn leave_out_some(&mut self) -> Option<()> {
