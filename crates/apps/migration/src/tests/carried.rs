@@ -1,7 +1,7 @@
 //! What outlives a round is in the new ledger.
 
 use wardround_identity::Time;
-use wardround_protocol::Standing;
+use wardround_protocol::{RetryWait, Standing};
 
 use super::*;
 use crate::convert;
@@ -65,6 +65,23 @@ async fn the_versions_the_budget_and_the_roster_are_those_of_the_old_audit_log()
             ledger.standings(None, Time(0)).into_iter().map(|(site, _, standing)| (site.clone(), standing));
         assert_eq!(BTreeMap::from_iter(found), standings);
     }
+}
+
+#[tokio::test]
+async fn the_opened_sum_of_an_aborted_round_stays_on_record() {
+    let stored = Stored::unpack(NEVER_RAISED);
+    stored.migrate(&ALL, Vec::new(), &[]).await.unwrap();
+    let ledger = stored.ledger(1);
+    let (roster, abc) = (ledger.roster(), ["a", "b", "c"].map(name));
+    let [sealed, open] = ["sealed", "open"].map(|study| ledger.studies().named(&name(study)).unwrap());
+    assert_eq!(sealed.sites_of_opened_sums(roster), Vec::from_iter(&abc));
+    assert_eq!(open.sites_of_opened_sums(roster), Vec::<&Name>::new());
+
+    // Beside the sum of a, b and c, that of a, b and d would show the difference of two updates.
+    let c = roster.get(&name("c")).unwrap().number;
+    assert_eq!(sealed.teams().names(), [abc]);
+    assert_eq!(sealed.site_wait(roster, Time(0), |site| site != c).unwrap().sites, [name("c")]);
+    assert_eq!(open.retry_wait(roster, Time(0), |_| true), Some(RetryWait::RevisionAfterUpgrade));
 }
 
 #[test]

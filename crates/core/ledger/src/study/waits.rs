@@ -94,7 +94,7 @@ impl Study {
     }
 
     /// The sites of the sums that were opened on the newest model.
-    pub(crate) fn sites_of_opened_sums<'a>(&self, roster: &'a Roster) -> Vec<&'a Name> {
+    pub fn sites_of_opened_sums<'a>(&self, roster: &'a Roster) -> Vec<&'a Name> {
         self.opened_sums.sites_of_newest_era(roster)
     }
 

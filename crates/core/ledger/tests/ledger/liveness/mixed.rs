@@ -3,7 +3,7 @@
 use wardround_fixtures::CurrentStudy;
 use wardround_protocol::{Operation, Stage};
 
-use super::{Draws, FAULTS, Site, World, search};
+use super::{Draws, FAULTS, Site, World, search, search_long};
 use crate::rig::*;
 
 #[derive(Clone, Copy)]
@@ -18,21 +18,24 @@ const STAGES: [Stage; 6] =
 #[test]
 fn a_study_goes_on_or_says_why_not_amid_restores_revocations_and_garbage() {
     // The last four once retried for ever, where a sender of garbage met a failing site.
-    search((0..40).chain([85, 186, 1370, 2399]), play);
+    search((0..40).chain([85, 186, 1370, 2399]), play, false);
+}
+
+#[test]
+fn so_does_a_study_with_teams() {
+    search(0..30, play, true);
 }
 
 #[test]
 #[ignore = "it takes minutes"]
 fn thousands_of_histories() {
-    std::thread::scope(|scope| {
-        (0..4).for_each(|part| drop(scope.spawn(move || search(part * 750..(part + 1) * 750, play))))
-    });
+    search_long(play);
 }
 
 /// Three of five sites are in the spoiled sum.
 #[test]
 fn a_study_that_a_silent_spoiler_and_failing_sites_hold_up_names_the_spoiler() {
-    let mut world = World::new(5, 5, 3);
+    let mut world = World::new(5, 5, 3, false);
     world.spoiler = Some(0);
     world.sites[3..].fill(Site::Withdraws);
     (0..8).for_each(|_| world.play_round(0));
@@ -42,12 +45,12 @@ fn a_study_that_a_silent_spoiler_and_failing_sites_hold_up_names_the_spoiler() {
     assert_eq!((world.goes_on(), world.rig.version()), (Ok(()), 1), "{}", world.story());
 }
 
-fn play(seed: u64) -> Result<(), String> {
+fn play(seed: u64, has_teams: bool) -> Result<(), String> {
     let mut draw = Draws(seed, 0);
     let sites = 5 + draw.below(8);
-    let quorum = 3 + draw.below(sites - 3);
+    let quorum = draw.quorum(sites, has_teams);
     let invite = if draw.below(2) == 0 { sites } else { quorum + draw.below(sites - quorum + 1) };
-    let mut world = World::new(sites, invite, quorum);
+    let mut world = World::new(sites, invite, quorum, has_teams);
     world.spoiler = (draw.below(2) == 0).then(|| draw.below(sites));
     for _ in 0..draw.below(8) {
         world.draw_faults(&mut draw);
