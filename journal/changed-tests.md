@@ -1951,3 +1951,15 @@ These have had no second reader yet.
 - `test_a_round_that_keeps_failing_or_has_other_settings_is_trained_again` now passes `--restartable`. Without it, training again was a wrong result, and two new tests demand the old answer or a refusal.
 - `under_an_optimizer_only_the_declaration_makes_a_numbered_tensor_a_statistic` expected a declared buffer to be taken for a variance by its place. It now expects a possible variance, and a variance once it is named.
 - `test_a_flower_clients_numbered_variances_are_the_plain_mean` and `a_numbered_counter_of_batches_needs_a_limit_before_the_study_is_signed` add the line `running_variances` that signing now asks for. Their checks are the same.
+
+## Lost teams, and two tests that were looser
+
+No second reader has checked these yet.
+
+| Tests | Change | Why it is as strict |
+|---|---|---|
+| `a_study_that_needs_all_its_sites_forms_its_one_team_again_by_itself…` | Reversed, since [that was the leak](bug-restore-forgets-weights.md) | Its successor demands the wait, and after the revision still that the team waits for each site. |
+| `test_no_round_number_is_used_twice…`, `test_a_study_that_was_started_after_the_backup…` and `test_agents_that_run_through_a_restore…` | The root also signs the revision that [a restore from before the teams](lost-teams.md) now needs | Their faults and checks are unchanged. |
+| The solver's histories | Samples change in every study, and half of the uploads are parked | Both change the draws, so a seed is another history now. Seeds 2279, 8747 and 8894 were first played with the old draws, and passed with the fix alone. |
+| `liveness.rs` and its `mixed` search | Each has a twin with teams | The old seeds and draws are unchanged. The twins demand a version whenever the wholly healthy teams are a quorum. |
+| The migration's `the_opened_sum_of_an_aborted_round_stays_on_record` | Restored | It demands the sum's exact sites, none for the study without one, and again the wait for `c` although `d` is online. |

@@ -138,6 +138,12 @@ class Mishaps(Alliance):
         self.approve(*approving)
         wait_for(lambda: self.status()["revision"]["in_force"], "the revision")
 
+    def renew_teams(self, sites=SITES) -> None:
+        """What a study needs after a restore from before its teams. It takes effect once the agents run."""
+        self.sign_revision("--renew-teams")
+        self.operate("study revise charter.json")
+        self.approve(*sites)
+
     def verify(self) -> None:
         self.write("audit.jsonl", self.attempt("audit export --kit operator", check=True).stdout)
         self.run("audit verify audit.jsonl --kit operator")

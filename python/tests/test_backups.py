@@ -168,6 +168,7 @@ def test_agents_that_run_through_a_restore_keep_the_addresses_that_they_have_lea
     mishaps.operate("cluster backup backup")
     mishaps.restore()
     mishaps.waive()
+    mishaps.renew_teams()
     mishaps.advance(1)
     for node in NODES:
         mishaps.end(f"node-{node}")

@@ -185,6 +185,7 @@ def test_no_round_number_is_used_twice_although_one_backup_is_restored_twice(mis
     mishaps.operate("cluster backup backup")
     mishaps.restore()
     mishaps.waive()
+    mishaps.renew_teams()
     mishaps.advance_after_restore(1)
     used = mishaps.audit("saved")[-1]["round"]
     mishaps.restore()
@@ -252,6 +253,7 @@ def test_a_study_that_was_started_after_the_backup_uses_no_number_again(mishaps)
         mishaps.operate(f"roster add {site}.admission")
     mishaps.operate("study start study.toml --charter charter.json")
     mishaps.waive()
+    mishaps.renew_teams()
     status = mishaps.status()
     assert status["version"] > lost["version"] and status["round"] > lost["round"]
     mishaps.start_agents(*SITES)
