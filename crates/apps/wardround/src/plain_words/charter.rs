@@ -98,10 +98,9 @@ pub fn describe(charter: &Charter) -> String {
                  - A coordinator that lies can also send out a model that is crafted to reveal records. The agent cannot tell such a model from a true one.\n\
                  - Even if nobody lies, the sums of many rounds together reveal much about each hospital's updates, and can show whether a given patient was there. No noise is added to limit that.\n\
                  - The study saves at most {max_rounds} versions of the model. That does not limit how many sums a coordinator that lies can open.\n\
-                 - If a round fails after its sum was opened, it is repeated only with hospitals among which none stands out. \
-                 Otherwise the study waits. The nodes have seen the failed sum, and so has any program with which the operator checks new models.\n\
-                 - Only the root can allow a repeat that may expose the hospitals that it names. It can also let the study go back to an earlier version. After that, or if the model moves slowly, \
-                 an operator could work out one hospital's update by comparing versions.\n\
+                 - A round that fails after its sum was opened is repeated. \
+                 The nodes have seen the failed sum, and so has any program with which the operator checks new models.\n\
+                 - Only the root can let the study go back to an earlier version. A repeated step can show what has changed at one hospital since.\n\
                  - The agent trains on no model that it has trained on in another study, unless one of the two charters accepts that risk. \
                  It cannot recognize a model that is only nearly the same.\n\
                  - The coordinator sees how many samples each hospital has, up to {max_weight}. None weighs more than that in the average.{lopsided}"

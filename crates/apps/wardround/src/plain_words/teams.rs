@@ -27,7 +27,9 @@ pub fn describe(charter: &Charter) -> String {
          - A hospital's weight is fixed when its team forms, and its mates learn it. Only the root can change teams or \
          weights, and each hospital that stays and could be exposed by that must approve it.\n\
          - A team hides little of a hospital that has most of its weight or a much larger update. Nor does it hide a change \
-         at one hospital while its mates stay the same."
+         at one hospital while its mates stay the same.\n\
+         - A hospital whose training leaves the model unchanged hides nobody, so its agent may have to withdraw. The \
+         coordinator and the other hospitals then learn that this hospital's update was zero."
     )
 }
 
