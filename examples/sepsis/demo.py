@@ -1,4 +1,4 @@
-"""Trains the sepsis model across hospitals on this machine, and kills the coordinator's leader on the way."""
+"""Trains the sepsis model across hospitals on this machine. Some drop out, and the leader is killed."""
 
 import argparse
 import shutil
@@ -6,6 +6,7 @@ import signal
 import sys
 import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import network
@@ -37,10 +38,14 @@ def main() -> None:
     with Cluster(folder, write_study(folder, arguments), arguments.sites) as cluster:
         print(f"Dashboard: {cluster.start_dashboard()}", flush=True)
         share = ["--data", arguments.data, "--sites", arguments.sites] if arguments.data else []
+        trainer = [sys.executable, HERE / f"train_{arguments.trainer}.py", *share]
+
+        def start_site(site: int) -> None:
+            cluster.start_site(site, [*trainer, "--site", site])
+
         for site in range(arguments.sites):
-            trainer = HERE / f"train_{arguments.trainer}.py"
-            cluster.start_site(site, [sys.executable, trainer, "--site", site, *share])
-        auroc = follow(cluster, arguments.rounds, test)
+            start_site(site)
+        auroc = follow(cluster, arguments.rounds, test, start_site)
         cluster.wait_for_sites()
         summarize(cluster)
         if arguments.out:
@@ -56,14 +61,22 @@ def write_study(folder: Path, arguments: argparse.Namespace) -> Path:
     size = {
         "rounds": arguments.rounds,
         "invite": arguments.sites * 4 // 5,
-        "quorum": max(arguments.sites * 2 // 5, 3),
+        "quorum": quorum_of(arguments.sites),
     }
     pace = {"expected_training_s": 60} if arguments.size == "20m" else {}
     return study.write(folder, study.DEFAULT | size | pace)
 
 
-def follow(cluster: Cluster, rounds: int, test: records.Records) -> float:
-    """Shows the newest version, with the leader dead for the middle third. Returns the last one's AUROC."""
+def quorum_of(sites: int) -> int:
+    """Half of the invited, since a dropout takes its team out of a round."""
+    return max(sites * 2 // 5, 3)
+
+
+def follow(cluster: Cluster, rounds: int, test: records.Records, start_site: Callable[[int], None]) -> float:
+    """Shows the newest version, and returns the last one's AUROC.
+
+    Some sites are away from a sixth of the study to half. The leader is dead for the middle third.
+    """
     began = time.monotonic()
 
     def show(version: int) -> float:
@@ -72,8 +85,14 @@ def follow(cluster: Cluster, rounds: int, test: records.Records) -> float:
         print(f"{time.monotonic() - began:6.1f} s  version {version:3}  AUROC {auroc:.3f}  {bar}", flush=True)
         return auroc
 
-    auroc, dead, restarted = show(0), None, False
+    auroc, dead, restarted, away = show(0), None, False, None
     for version in cluster.versions():
+        if away is None and version >= rounds // 6:
+            away = drop_out(cluster) if version < rounds // 2 else []
+        elif away and version >= rounds // 2:
+            print("The sites that dropped out start again.", flush=True)
+            while away:
+                start_site(away.pop())
         if dead is None and version >= rounds // 3:
             dead = cluster.kill_leader()
             print(f"Killed the leader, coordinator {dead}.", flush=True)
@@ -83,6 +102,20 @@ def follow(cluster: Cluster, rounds: int, test: records.Records) -> float:
             print(f"Restarted coordinator {dead}. The leader is {cluster.status()['leader']}.", flush=True)
         auroc = show(version)
     return auroc
+
+
+def drop_out(cluster: Cluster) -> list[int]:
+    """Kills up to a tenth of the sites, each in another team, if the other teams are a quorum."""
+    teams, sites, killed = cluster.status()["teams"], len(cluster.sites), []
+    left = sum(map(len, teams))
+    print(f"The sites are counted in {len(teams)} fixed team(s), so that no absence shows one site's update.")
+    for site, *mates in teams[: max(sites // 10, 1)]:
+        left -= 1 + len(mates)
+        if left >= quorum_of(sites):
+            killed.append(int(site.removeprefix("site-")))
+            cluster.kill_site(killed[-1])
+            print(f"Killed {site}. Rounds go on without its mates too: {', '.join(mates)}.", flush=True)
+    return killed
 
 
 def summarize(cluster: Cluster) -> None:

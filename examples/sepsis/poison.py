@@ -87,8 +87,7 @@ def choose_hostile(sites: int, seed: int) -> set[int]:
 def write_study(folder: Path, run: str, arguments: argparse.Namespace) -> Path:
     wardround.save_model(network.initial("small"), folder / study.DEFAULT["model"])
     sites = arguments.sites
-    size = {"rounds": arguments.rounds, "invite": sites * 4 // 5, "quorum": sites * 3 // 5}
-    size |= study.WHOEVER_DELIVERS
+    size = {"rounds": arguments.rounds, "invite": sites * 4 // 5, "quorum": sites * 2 // 5}
     # Nobody's training is cut short, however busy the machine is.
     size["expected_training_s"] = 60
     chosen = {"clip_norm": arguments.clip_norm, "max_samples": arguments.max_samples}

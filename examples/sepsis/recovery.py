@@ -38,8 +38,7 @@ def main() -> None:
     sites, folder = arguments.sites, arguments.out.resolve()
     folder.mkdir(parents=True)
     wardround.save_model(network.initial("small"), folder / study.DEFAULT["model"])
-    size = {"rounds": arguments.rounds, "invite": sites * 4 // 5, "quorum": sites * 3 // 5}
-    size |= study.WHOEVER_DELIVERS
+    size = {"rounds": arguments.rounds, "invite": sites * 4 // 5, "quorum": sites * 2 // 5}
     terms = study.DEFAULT | study.PLAIN_MEAN | size | {"expected_training_s": 60}
     with Cluster(folder, study.write(folder, terms), sites) as cluster:
         checks = Recovery(cluster, arguments).play()

@@ -59,8 +59,7 @@ def run_study(arguments: argparse.Namespace, way: str, test: records.Records) ->
     model, box_s = folder / study.DEFAULT["model"], arguments.box * arguments.median_s
     padding = {"padding": np.zeros(PADDING, np.float32)} if arguments.slow_links else {}
     wardround.save_model(network.initial("small") | padding, model)
-    size = {"rounds": 10_000, "invite": sites * 3 // 4, "quorum": sites // 2}
-    size |= study.WHOEVER_DELIVERS
+    size = {"rounds": 10_000, "invite": sites * 3 // 4, "quorum": sites * 3 // 8}
     closing = {"expected_training_s": box_s} | ({"inclusion": 0} if way == "whole" else {})
     script = Path(__file__).with_name("train_paced.py")
     trainer = [sys.executable, script, way, arguments.seed, arguments.median_s]

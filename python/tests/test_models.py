@@ -152,12 +152,12 @@ def test_a_resnet_trains_as_under_plain_averaging_from_the_study_that_init_write
 
     history = list(map(json.loads, Path("trial/example.history.jsonl").read_text().splitlines()))
     assert [(row["round"], row["sites"], row["clipped_sites"]) for row in history] == [
-        (round, 5, 0) for round in range(1, 9)
+        (round, 6, 0) for round in range(1, 9)
     ]
-    samples = [len(resnet_site.records(site)[1]) for site in range(5)]
+    samples = [len(resnet_site.records(site)[1]) for site in range(6)]
     for version in range(7):
         old, new = (wardround.load_model(f"given-{it}-0.safetensors") for it in (version, version + 1))
-        trained = [wardround.load_model(f"trained-{version}-{site}.safetensors") for site in range(5)]
+        trained = [wardround.load_model(f"trained-{version}-{site}.safetensors") for site in range(6)]
         for name in old:
             mean = np.average([weights[name] for weights in trained], axis=0, weights=samples)
             # The promise of 1e-3 excepts one step of the tensor's own number format.

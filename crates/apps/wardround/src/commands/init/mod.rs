@@ -41,7 +41,7 @@ pub fn run(Args { dir }: &Args, output: Output) -> Result<()> {
     let enter = if dir.as_os_str() == "." { String::new() } else { format!("  cd {}\n", dir.display()) };
     let text = format!(
         "Wrote study.toml, train.py and first.safetensors. To try them:\n{enter}  \
-         wardround dev -- python train.py {{site}}    # the whole study, with five sites\n  \
+         wardround dev -- python train.py {{site}}    # the whole study, with six sites in two teams\n  \
          python train.py 0                          # one site's trainer by itself, as under a debugger"
     );
     output.print(json!({ "files": contents.map(|(path, _)| path) }), text)
