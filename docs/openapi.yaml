@@ -281,6 +281,18 @@ paths:
           content: {application/octet-stream: {}}
         "403": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/agent-report:
+    post:
+      summary: Say why the agent cannot work for some studies, in words from a fixed list
+      tags: [site]
+      x-roles: [site]
+      requestBody: {description: An `AgentReport`., content: {application/octet-stream: {}}}
+      responses:
+        "200":
+          description: It is noted.
+          content: {application/octet-stream: {}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
   /v1/speed-test:
     post:
       summary: Time a body, so that a site learns the speed of its own uplink
@@ -862,6 +874,10 @@ components:
         paused: {type: boolean}
         aborts: {oneOf: [{$ref: "#/components/schemas/Aborts"}, {type: "null"}]}
         coverage: {oneOf: [{$ref: "#/components/schemas/Coverage"}, {type: "null"}]}
+        failing_sites:
+          description: The sites that are failing now, each as a `SiteFailure` with its `site`. A site is told only of itself.
+          type: array
+          items: {allOf: [{$ref: "#/components/schemas/SiteFailure"}], required: [site]}
         lack_local_tensors: {description: "The sites that withdraw for want of their local tensors", type: array, items: {$ref: "#/components/schemas/Name"}}
         encoding: {$ref: "#/components/schemas/EncodingStatus"}
         target_reached_by: {$ref: "#/components/schemas/MaybeCount"}
@@ -1259,6 +1275,8 @@ components:
         standing: {$ref: "#/components/schemas/Standing"}
         signature: {description: The root's signature over the membership., type: string}
         online: {type: boolean}
+        failure: {oneOf: [{$ref: "#/components/schemas/SiteFailure"}, {type: "null"}]}
+        release: {description: "The release of its agent, if that has called since the nodes started.", type: [string, "null"]}
         absence:
           description: Why the site is offline, by the calls that this node has had. It is null if the site is online.
           type: [object, "null"]
@@ -1280,6 +1298,21 @@ components:
         key: {$ref: "#/components/schemas/Hash"}
         region: {oneOf: [{$ref: "#/components/schemas/Name"}, {type: "null"}]}
         not_after: {$ref: "#/components/schemas/Time"}
+    SiteFailure:
+      oneOf:
+        - description: The site cannot begin its work for the study.
+          type: object
+          required: [when, cause]
+          properties:
+            when: {const: start}
+            cause: {enum: [missing_package, file, memory, gpu, changed_code, not_approved, policy, no_trainer, trainer_failed, agent_stopped]}
+        - description: It has withdrawn from so many rounds since it last delivered. The cause is that of its latest `withdrew` line.
+          type: object
+          required: [when, cause, rounds]
+          properties:
+            when: {const: round}
+            cause: {type: string}
+            rounds: {$ref: "#/components/schemas/Count"}
     Participation:
       description: A site's part in the rounds of one study that have ended.
       type: object

@@ -41,6 +41,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Deciding the retry rule](retry-rule.md)
 - [Opening the size histograms before the updates](votes-first.md)
 - [The inquest](inquest.md)
+- [Showing which hospital fails, and why](failures-by-hospital.md)
 - [Proving every upload](proven-uploads.md)
 - [The body of a proven upload](upload-body.md)
 - [Blame for a spoiled sum](blame.md)

@@ -124,6 +124,15 @@ groups:
           summary: "{{ $labels.study }}: the last {{ $value }} rounds were all aborted"
           runbook: docs/runbook.md#roundskeepaborting
 
+      # The label `site` is there only if the nodes run with --monitor-names-sites.
+      - alert: SiteFailing
+        expr: max by (study, cause, site) (wardround_sites_failing > 0 and on (instance) wardround_node_leads == 1)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.study }}: {{ or $labels.site (print $value \" site(s)\") }} failing with {{ $labels.cause }}"
+          runbook: docs/runbook.md#sitefailing
+
       - alert: SitesLeftOut
         expr: max by (study) (wardround_sites_left_out > 0 and wardround_study_running == 1 and on (instance) wardround_node_leads == 1)
         for: 30m

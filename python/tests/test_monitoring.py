@@ -266,6 +266,7 @@ HEALTHY = {
     "study_upload_bits": 32,
     "study_has_noise": 0,
     "sites_online": 380,
+    "sites_failing": 0,
     "sites_left_out": 0,
     "sites_convicted": 0,
     "sites_suspended": 0,
@@ -294,6 +295,7 @@ TROUBLES = [
     ("TooFewSites", {"sites_online": 199}),
     ("RetryBlocked", {"study_retry_blocked": 1, "study_running": 0}),
     ("RoundsKeepAborting", {"study_aborts_in_a_row": 3}),
+    ("SiteFailing", {"sites_failing": 1}),
     ("SitesLeftOut", {"sites_left_out": 2}),
     ("SitesKeepBeingClipped", {"study_recently_clipped_versions": 3}),
     ("UploadsStayLong", {"study_upload_bits": 64}),
@@ -306,7 +308,7 @@ TROUBLES = [
 def test_each_trouble_fires_its_own_alert_and_no_other(tmp_path):
     def labels(name: str) -> str:
         is_of_a_study = name.startswith(
-            ("study_", "sites_online", "sites_left", "sites_suspended", "refusals")
+            ("study_", "sites_online", "sites_failing", "sites_left", "sites_suspended", "refusals")
         )
         return 'instance="one",study="sepsis"' if is_of_a_study else 'instance="one"'
 

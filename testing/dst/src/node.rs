@@ -22,6 +22,7 @@ pub fn start(id: NodeId) {
         witness: Some(env.node(id).memory.mount()),
         listen: (Ipv4Addr::UNSPECIFIED, 0).into(),
         monitor: None,
+        monitor_names_sites: false,
         trust_disk: std::mem::take(&mut env.node(id).trust_disk),
         validate: None,
         certificate_lifetime: env.cast.certificate_lifetime,

@@ -86,6 +86,7 @@ async fn node(
         witness,
         listen,
         monitor,
+        monitor_names_sites: false,
         trust_disk: false,
         validate,
         certificate_lifetime,

@@ -75,6 +75,7 @@ fn client_messages() -> Samples {
         .binary::<Offer>("Offer")
         .binary::<Receipt>("Receipt")
         .binary::<SpeedTest>("SpeedTest")
+        .binary::<AgentReport>("AgentReport")
         .binary::<Operation>("Operation")
         .binary::<NewStudy>("NewStudy")
         .binary::<Vec<Name>>("answer to a NewStudy")

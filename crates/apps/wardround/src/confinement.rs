@@ -77,10 +77,11 @@ impl Plan {
     pub fn command(&self, trainer: &[OsString]) -> Result<Vec<OsString>> {
         // A later failure would look like a crash of the trainer, which is tried again for ever.
         if let Some(program) = trainer.first().filter(|program| !can_run(program)) {
-            bail!(
+            let why = anyhow::anyhow!(
                 "cannot run `{}`: there is no such program; check the command after `--`",
                 program.display()
             );
+            return Err(why.context(wardround_protocol::StartFailure::MissingPackage));
         }
         // In a namespace the trainer sees no other process.
         if self.confinement.method == Some(Method::Landlock) {

@@ -14,6 +14,8 @@ pub mod route {
     pub const POLL: &str = "/v1/poll";
     /// `POST` a `SiteMessage`.
     pub const MESSAGE: &str = "/v1/message";
+    /// `POST` an `AgentReport`.
+    pub const AGENT_REPORT: &str = "/v1/agent-report";
     /// `POST` a `Signed<Upload>`, get an `Offer`.
     pub const OFFER: &str = "/v1/offer";
     /// `PUT` the rest of an offered upload with an `UploadQuery`, get a `Receipt`.

@@ -82,6 +82,9 @@ pub struct Poll {
     pub weight: Option<u32>,
     /// In a quick study, the site's key for the next round. The leader can then log the committee with the invitation.
     pub next_key: Option<NextKey>,
+    /// The site polls although its trainer is not ready. Any other poll ends a [`StartFailure`](crate::StartFailure).
+    pub lacks_trainer: bool,
+    pub release: Option<crate::release::Release>,
 }
 
 /// A site's signed [`Keys`], without what its poll says already. It is only an offer, so a bad one is ignored.

@@ -44,8 +44,10 @@ pub enum StartFailure {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AgentReport {
     pub release: Release,
-    /// `None` takes an earlier report back.
+    /// `None` says that nothing keeps the agent from that study.
     pub studies: Vec<(Name, Option<StartFailure>)>,
+    /// Whether the hospital has approved no other study. Only an agent for all studies says so.
+    pub has_approved_no_other: bool,
 }
 
 /// A site that is failing in a study now.
@@ -69,9 +71,16 @@ pub enum SiteFailure {
     },
 }
 
+impl SiteFailure {
+    /// Whether somebody should act. One withdrawal may be chance, such as a reboot.
+    pub fn is_lasting(self) -> bool {
+        !matches!(self, Self::Round { rounds: ..=1, .. })
+    }
+}
+
 impl FailingSite {
     /// A sentence for each kind of failure, which names the sites that have it.
-    pub fn describe_all(failing: &[Self]) -> Vec<String> {
+    pub fn describe_all<'a>(failing: impl IntoIterator<Item = &'a Self>) -> Vec<String> {
         let mut groups = Vec::<(SiteFailure, Vec<&str>)>::new();
         for Self { site, failure } in failing {
             match groups.iter_mut().find(|(known, _)| known == failure) {

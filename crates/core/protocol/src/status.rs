@@ -61,6 +61,9 @@ pub struct Status {
     /// Whose records and training the saved versions hold, or `None` before the first version. It names sites, so only
     /// operators and auditors are told.
     pub coverage: Option<Coverage>,
+    /// The sites that are failing now, each with its cause. Only operators and auditors are told of others than themselves.
+    #[serde(default)]
+    pub failing_sites: Vec<crate::FailingSite>,
     /// The sites that withdraw because they lack their local tensors. Only operators and auditors are told.
     #[serde(default)]
     pub lack_local_tensors: Vec<Name>,
@@ -279,6 +282,12 @@ pub struct SiteStatus {
     /// Set if the site is offline.
     #[serde(default)]
     pub absence: Option<Absence>,
+    /// Set if the site is failing in the study now.
+    #[serde(default)]
+    pub failure: Option<crate::SiteFailure>,
+    /// The release of its agent, if that has called since the nodes started.
+    #[serde(default)]
+    pub release: Option<String>,
 }
 
 /// Why a site is offline for a study, as far as one node knows.

@@ -22,7 +22,7 @@ pub struct SiteTimes {
 pub struct TimeSpent {
     pub fetching_ms: u64,
     pub training_ms: u64,
-    /// From the end of that training to the seal.
+    /// From the end of that training to the seal. That includes any wait for a site that was not counted in the end.
     pub uploading_ms: u64,
     /// From the seal to the save.
     pub saving_ms: u64,
@@ -50,7 +50,7 @@ impl TimeSpent {
     fn overheads(&self) -> [(u64, &'static str); 4] {
         [
             (self.fetching_ms, "downloads"),
-            (self.uploading_ms, "uploads"),
+            (self.uploading_ms, "uploads and waits for other sites"),
             (self.saving_ms, "unmasking and saving"),
             (self.lost_ms, "aborts and waits between rounds"),
         ]

@@ -179,6 +179,10 @@ impl Client {
         self.retry(self.silence(), Node::charters).await
     }
 
+    pub async fn report_agent(&self, report: &wardround_protocol::AgentReport) -> Result<(), Error> {
+        self.retry(self.silence(), |node| node.report_agent(report)).await
+    }
+
     pub async fn cluster(&self) -> Result<ClusterStatus, Error> {
         self.retry(self.silence(), Node::cluster).await
     }

@@ -201,6 +201,10 @@ impl Node {
         Ok(self.json::<Vec<ListedVersion>>(request).await?.into_iter().find(|it| it.version == number))
     }
 
+    pub async fn report_agent(&self, report: &wardround_protocol::AgentReport) -> Result<(), Error> {
+        self.post(route::AGENT_REPORT, report).await
+    }
+
     pub async fn studies(&self) -> Result<Vec<Status>, Error> {
         self.get(route::STUDIES, &self.status_query).await
     }

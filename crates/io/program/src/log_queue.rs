@@ -7,7 +7,6 @@ use std::fs::{File, Metadata};
 use std::io::{self, ErrorKind, PipeReader, PipeWriter, Read, Write};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
-use std::process::Command;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
@@ -43,8 +42,8 @@ pub fn start_for_childrens_output() {
 /// Passes a child's output through the queues that have been started, where it goes to a pipe or a socket. A file and a
 /// terminal stay the child's own, since a progress bar needs to know that it has a terminal.
 ///
-/// This sets the child's standard error, and returns the place for what it prints to its standard output.
-pub fn relay(child: &mut Command) -> io::Result<File> {
+/// Returns the places for the child's standard output and its standard error.
+pub fn relay() -> io::Result<(File, File)> {
     let describe = |stream: BorrowedFd| File::from(stream.try_clone_to_owned()?).metadata();
     let (out, log) = (describe(io::stdout().as_fd())?, describe(io::stderr().as_fd())?);
     let errors = LOG.relay(&log)?;
@@ -52,13 +51,10 @@ pub fn relay(child: &mut Command) -> io::Result<File> {
         Some(errors) if (out.dev(), out.ino()) == (log.dev(), log.ino()) => Some(errors.try_clone()?),
         _ => OUTPUT.relay(&out)?,
     };
-    if let Some(errors) = errors {
-        child.stderr(errors);
-    }
-    Ok(File::from(match output {
-        Some(output) => output.into(),
-        None => io::stdout().as_fd().try_clone_to_owned()?,
-    }))
+    let or_own = |relayed: Option<PipeWriter>, own: BorrowedFd| {
+        relayed.map_or_else(|| own.try_clone_to_owned(), |pipe| Ok(pipe.into())).map(File::from)
+    };
+    Ok((or_own(output, io::stdout().as_fd())?, or_own(errors, io::stderr().as_fd())?))
 }
 
 /// Starts a thread that passes a child's output on. A program that is ending waits a short while for it.

@@ -11,7 +11,7 @@ use tracing::Instrument;
 
 use crate::job::Job;
 use crate::supervisor::{Declared, Supervisor};
-use crate::{Failure, Task, Timeouts, Trained, Trainer};
+use crate::{Failure, StartFailure, Task, Timeouts, Trained, Trainer};
 
 /// The longest that the agent waits for a trainer to ask for its next task.
 const AFTER_A_TASK: Duration = Duration::from_secs(60);
@@ -22,6 +22,7 @@ pub struct ChildTrainer {
     jobs: Option<mpsc::Sender<Job>>,
     declared: watch::Receiver<Declared>,
     has_task: watch::Receiver<bool>,
+    start_failure: watch::Receiver<Option<StartFailure>>,
     supervisor: JoinSet<()>,
     samples: Samples,
 }
@@ -59,9 +60,10 @@ impl ChildTrainer {
         let (report, declared) = watch::channel(None);
         let state = Supervisor::new(program, words.collect(), variables, timeout, queue, report);
         let (first, has_task) = (state.spawn()?, state.has_task.subscribe());
+        let start_failure = state.start_failure.subscribe();
         let mut supervisor = JoinSet::new();
         supervisor.spawn(state.run(first).in_current_span());
-        Ok(Self { jobs: Some(jobs), declared, has_task, supervisor, samples: Samples::Steady })
+        Ok(Self { jobs: Some(jobs), declared, has_task, start_failure, supervisor, samples: Samples::Steady })
     }
 
     /// Lets the script return to its loop. It often saves a checkpoint just after it submits.
@@ -88,6 +90,10 @@ impl Trainer for ChildTrainer {
         }
         self.declared.changed().await.map_err(|_| stopped())?;
         self.declared.borrow_and_update().clone().ok_or_else(stopped)?
+    }
+
+    fn start_failure(&self) -> Option<StartFailure> {
+        *self.start_failure.borrow()
     }
 
     async fn train(&mut self, task: Task) -> Result<Trained, Failure> {

@@ -6,6 +6,7 @@
 
 mod child;
 mod confinement;
+mod diagnosis;
 mod failure;
 mod job;
 mod link_key;
@@ -23,6 +24,7 @@ pub use confinement::{Confinement, Method};
 pub use failure::Failure;
 pub use supervisor::Timeouts;
 pub use wardround_model::{Task, Trained};
+pub use wardround_protocol::StartFailure;
 pub use watchdog::Watchdog;
 
 /// Turns a saved version into one site's update.
@@ -31,6 +33,11 @@ pub trait Trainer: Send + 'static {
     ///
     /// After a failure to start, calling again waits for the next attempt.
     fn samples(&mut self) -> impl Future<Output = Result<u64, Failure>> + Send;
+
+    /// The cause of its failures to start, if it has never started and they show one.
+    fn start_failure(&self) -> Option<StartFailure> {
+        None
+    }
 
     /// Waits until this trainer may use the machine, which it may share with those of other studies. Keep the result while
     /// it trains.

@@ -21,11 +21,15 @@ use crate::link_key::{Decryption, LinkKey};
 
 /// Returns a standard output for a trainer, and the stream of the messages written to it. All else goes to `prints`.
 pub(crate) fn open(prints: File, key: LinkKey) -> io::Result<(OwnedFd, UnixStream)> {
-    let (ours, theirs) = terminal_like(&prints)
-        .or_else(|_| io::pipe().map(|(reader, writer)| (reader.into(), writer.into())))?;
+    let (ours, theirs) = stream_like(&prints)?;
     let (messages, received) = UnixStream::pair()?;
     log_queue::spawn_relay(move || separate(File::from(ours), prints, messages, key));
     Ok((theirs, received))
+}
+
+/// The reading and the writing end of a stream that can stand in for `prints`.
+pub(crate) fn stream_like(prints: &File) -> io::Result<(OwnedFd, OwnedFd)> {
+    terminal_like(prints).or_else(|_| io::pipe().map(|(reader, writer)| (reader.into(), writer.into())))
 }
 
 /// Both ends of a new terminal, if `prints` is one. A progress bar needs to know that a person is watching.

@@ -4,6 +4,7 @@ use std::ffi::OsString;
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::os::fd::OwnedFd;
+use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::time::Duration;
 
@@ -12,14 +13,17 @@ use rustix::net::{SocketAddrUnix, bind};
 use tokio::net::UnixStream;
 use tokio::process::{Child, Command};
 
+use crate::diagnosis::Errors;
 use crate::link_key::LinkKey;
 use crate::wire::{self, PROTOCOL, Reader, Writer};
-use crate::{Failure, Watchdog, output};
+use crate::{Failure, StartFailure, Watchdog, output};
 
 /// A running trainer. Dropping this kills it, and everything that it started.
 pub(crate) struct Process {
     child: Child,
     _watchdog: Watchdog,
+    /// Set if its standard error is read.
+    errors: Option<Errors>,
 }
 
 impl Process {
@@ -29,6 +33,7 @@ impl Process {
         program: &OsString,
         args: &[OsString],
         variables: &[(&str, String)],
+        reads_errors: bool,
     ) -> io::Result<(Self, Reader, Writer)> {
         let mut watchdog = Watchdog::start()?;
         // If `srun` is killed outright, its job keeps its GPUs until the time limit. No other trainer gets notice, since a
@@ -46,13 +51,18 @@ impl Process {
         command.args(args).env("WARDROUND_TRAINER", PROTOCOL.to_string()).stdin(OwnedFd::from(theirs));
         let key = LinkKey::generate()?;
         let link_key = key.public_text();
-        let (stdout, piped) = output::open(wardround_program::log_queue::relay(command.as_std_mut())?, key)?;
+        let (prints, log) = wardround_program::log_queue::relay()?;
+        let (stderr, errors) = match reads_errors {
+            true => Errors::tap(log).map(|(stderr, errors)| (stderr, Some(errors)))?,
+            false => (log.into(), None),
+        };
+        let (stdout, piped) = output::open(prints, key)?;
         piped.set_nonblocking(true)?;
-        command.stdout(stdout);
+        command.stdout(stdout).stderr(stderr);
         let child = watchdog.spawn(&mut command)?;
         let (reader, writer) =
             wire::split(UnixStream::from_std(ours)?, Some(UnixStream::from_std(piped)?), link_key);
-        Ok((Self { child, _watchdog: watchdog }, reader, writer))
+        Ok((Self { child, _watchdog: watchdog, errors }, reader, writer))
     }
 
     /// Runs `talk` unless the trainer exits first. The socket alone would not show that, because the
@@ -78,6 +88,23 @@ impl Process {
         matches!(self.child.try_wait(), Ok(Some(status)) if status.success())
     }
 
+    /// Ends a process that has failed to start, and returns the cause if its output or its end shows one.
+    pub async fn diagnose(mut self) -> Option<StartFailure> {
+        // A shell and the confinement give a signal as 128 more than its number.
+        let status = self.child.try_wait().ok().flatten();
+        let by_status = match status.and_then(|it| it.code().or(it.signal().map(|signal| 128 + signal))) {
+            Some(NO_SUCH_COMMAND) => Some(StartFailure::MissingPackage),
+            Some(KILLED) => Some(StartFailure::Memory),
+            _ => None,
+        };
+        let errors = self.errors.take();
+        drop(self);
+        match errors {
+            Some(errors) => errors.cause().await.or(by_status),
+            None => by_status,
+        }
+    }
+
     /// Waits for the trainer to exit.
     pub async fn exit(&mut self) -> Failure {
         Failure::Crashed(match self.child.wait().await {
@@ -97,3 +124,8 @@ fn give_name(socket: &std::os::unix::net::UnixStream) -> io::Result<()> {
 
 /// How far apart a process's exit and the end of its socket may be seen.
 const LAST_WORDS: Duration = Duration::from_secs(2);
+
+/// The exit status of a shell that cannot find a command.
+const NO_SUCH_COMMAND: i32 = 127;
+/// That of a process which got SIGKILL, as one does when the kernel or a container runs out of memory.
+const KILLED: i32 = 128 + libc::SIGKILL;

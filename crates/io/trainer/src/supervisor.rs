@@ -10,11 +10,11 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::{info, warn};
 use wardround_privacy::Unit;
 
-use crate::Failure;
 use crate::job::{Inbox, Job, StudyOver};
 use crate::model_stream::ModelStream;
 use crate::process::Process;
 use crate::wire::{Answer, Reader, Writer};
+use crate::{Failure, StartFailure};
 
 /// How long the agent waits for a trainer before it gives up on that process.
 #[derive(Clone, Copy, Debug)]
@@ -54,6 +54,8 @@ pub(crate) struct Supervisor {
     declared: watch::Sender<Declared>,
     /// True from when a process is given a task until it asks for the next, or ends.
     pub has_task: watch::Sender<bool>,
+    /// Why no process has started so far, if that is known.
+    pub start_failure: watch::Sender<Option<StartFailure>>,
     /// How long the last successful start took.
     start_took: Option<Duration>,
     /// The time allowed for the next start.
@@ -104,6 +106,7 @@ impl Supervisor {
             inbox,
             declared,
             has_task: watch::Sender::new(false),
+            start_failure: watch::Sender::new(None),
             start_took: None,
             start_limit: timeout.first_start,
             crashes_in_a_row: 0,
@@ -112,8 +115,9 @@ impl Supervisor {
     }
 
     pub fn spawn(&self) -> io::Result<Running> {
+        let has_only_failed = self.start_took.is_none() && self.crashes_in_a_row > 0;
         let (process, reader, writer) =
-            Process::spawn(&self.program, &self.args, &self.variables).map_err(|error| {
+            Process::spawn(&self.program, &self.args, &self.variables, has_only_failed).map_err(|error| {
                 let program = self.program.display();
                 let message = format!("cannot run `{program}`: {error}; check the command after `--`");
                 io::Error::new(error.kind(), message)
@@ -189,6 +193,9 @@ impl Supervisor {
             if timeout(self.timeout.wind_up, wind_up).await.is_err() {
                 warn!("the study is over but the trainer has not exited; ending it");
             }
+        }
+        if matches!(end, End::FailedToStart(_)) && self.start_took.is_none() {
+            self.start_failure.send_replace(running.process.diagnose().await);
         }
         end
     }

@@ -65,7 +65,11 @@ pub async fn round(call: Call) -> Reply<Json<Option<Progress>>> {
     Ok(Json(study.and_then(|digest| call.log.ledger().studies().get(digest)?.round().map(Round::progress))))
 }
 
-pub async fn sites(State(presence): State<Arc<Presence>>, call: Call) -> Reply<Json<Vec<SiteStatus>>> {
+pub async fn sites(
+    State(monitor): State<Arc<Monitor>>,
+    State(presence): State<Arc<Presence>>,
+    call: Call,
+) -> Reply<Json<Vec<SiteStatus>>> {
     call.member(|role| matches!(role, Role::Operator | Role::Auditor)).await?;
     // An operator expects to see what it has just done. With no majority, a stale list is better than none.
     _ = call.log.try_barrier().await;
@@ -101,6 +105,8 @@ pub async fn sites(State(presence): State<Arc<Presence>>, call: Call) -> Reply<J
             updates: study.map(|study| study.counted_updates(name)).unwrap_or_default(),
             signature: Some(site.membership.signature),
             absence: (!online).then(|| absence(name, site.number, standing)),
+            failure: running.and_then(|study| monitor.failure_of(study, site, standing, online)),
+            release: presence.agents.release(site.number, polled_for).map(|release| release.to_string()),
         }
     });
     Ok(Json(sites.collect()))

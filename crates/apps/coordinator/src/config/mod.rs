@@ -21,6 +21,9 @@ pub struct Config {
     pub listen: SocketAddr,
     /// Where to serve metrics and health checks, in plain HTTP.
     pub monitor: Option<SocketAddr>,
+    /// Has an alert say which hospital is failing, and not only why. It is off because that port asks for no credential.
+    /// Turn it on where only the alliance's monitoring can reach the port. See journal/failures-by-hospital.md.
+    pub monitor_names_sites: bool,
     /// The operator's word that the disk has lost nothing. See [`wardround_replica::Config::trust_disk`].
     pub trust_disk: bool,
     /// A command that is given each new model's path, and rejects the model by failing.

@@ -401,6 +401,7 @@ impl Node {
 
     fn monitor(&self) -> Monitor {
         Monitor {
+            names_sites: self.config.monitor_names_sites,
             kit: self.config.kit.clone(),
             space: self.space.clone(),
             log: self.view.clone(),

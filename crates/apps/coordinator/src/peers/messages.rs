@@ -10,6 +10,7 @@ use wardround_ledger::{BootId, Cursors, Handover, Ledger, NodeId};
 use wardround_protocol::{NodeStatus, RoundId};
 
 use super::vitals::Condition;
+use crate::peers::agent_reports::AgentNews;
 use crate::peers::open_rounds::RoundNotes;
 use crate::peers::presence::{PolledFor, SitesAndWeights};
 use crate::peers::training_reports::StudyReports;
@@ -156,6 +157,7 @@ pub struct Report {
     pub handovers: BTreeMap<Digest, Handover>,
     /// The training that the sites which poll this node have reported, summed for each study.
     pub training: BTreeMap<Digest, StudyReports>,
+    pub agents: Vec<AgentNews>,
     pub batches: BTreeSet<Digest>,
     /// The hashes of the whole uploads that wait here for a verdict.
     pub uploads: BTreeSet<Digest>,
@@ -186,6 +188,8 @@ impl Report {
         let enrolled = ledger.roster().sites().count();
         self.sites.retain(|(study, _)| study.is_none_or(|study| ledger.studies().get(study).is_some()));
         self.sites.iter_mut().for_each(|(_, sites)| sites.retain(|&(site, _)| (site as usize) < enrolled));
+        let is_known = |study: Digest| ledger.studies().get(study).is_some();
+        self.agents.retain(|news| (news.site as usize) < enrolled && news.study.is_none_or(is_known));
         self.rounds.iter_mut().for_each(|(_, notes)| notes.keep_only_the_work_of(enrolled));
         self.training.values_mut().for_each(|reports| reports.keep_only_the_training_of(enrolled));
     }

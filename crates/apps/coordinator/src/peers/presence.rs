@@ -13,6 +13,7 @@ use wardround_identity::Digest;
 use wardround_ledger::BootId;
 use wardround_protocol::{AbsenceCause, NextKey, Timing};
 
+use crate::peers::agent_reports::AgentReports;
 use crate::peers::open_rounds::OpenRounds;
 use crate::peers::training_reports::TrainingReports;
 
@@ -23,6 +24,7 @@ const STILL_CALLING: Duration = Duration::from_secs(60);
 pub struct Presence {
     pub rounds: Arc<OpenRounds>,
     pub training: TrainingReports,
+    pub agents: AgentReports,
     studies: Mutex<BTreeMap<PolledFor, Vec<Seen>>>,
     /// How many sites have a poll open at this node. A site counts once for each of its studies.
     polling_here: AtomicU32,
@@ -68,8 +70,8 @@ struct Seen {
 
 impl Presence {
     pub fn new(timing: Timing) -> Self {
-        let (rounds, training, studies, polling_here) = Default::default();
-        Self { rounds, training, studies, polling_here, linger: timing.online_after_poll() }
+        let (rounds, training, agents, studies, polling_here) = Default::default();
+        Self { rounds, training, agents, studies, polling_here, linger: timing.online_after_poll() }
     }
 
     pub fn polling(&self, study: PolledFor, site: u32, weight: Option<u32>) -> Polling<'_> {

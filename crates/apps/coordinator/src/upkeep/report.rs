@@ -36,6 +36,7 @@ impl Reporter {
             rounds: self.presence.rounds.all(),
             handovers: self.presence.rounds.handovers(),
             training: self.presence.training.by_study(),
+            agents: self.presence.agents.news(),
             batches: self.intake.store.ids(),
             uploads: self.intake.staging.whole_hashes(),
             copies: self.intake.store.resumable().iter().map(|it| (it.key, it.spool.chunks())).collect(),

@@ -30,6 +30,8 @@ fn healthy() -> Look {
     let site = |name| SiteStatus {
         signature: None,
         absence: None,
+        failure: None,
+        release: None,
         membership: member(name),
         standing: Standing::Clear,
         online: true,

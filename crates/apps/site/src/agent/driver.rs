@@ -403,7 +403,13 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             let is_final = |news: &SiteEvents| could_stop_the_agent(news, &approval, last_base);
             let without_trainer = async {
                 sleep(pause).await;
-                nodes.trusted_site_events(Poll { resting, next_key: None, ..poll }, hold, is_final).await
+                nodes
+                    .trusted_site_events(
+                        Poll { resting, next_key: None, lacks_trainer: true, ..poll },
+                        hold,
+                        is_final,
+                    )
+                    .await
             };
             let site_events = match trainer_ready.run_until_cancelled(without_trainer).await {
                 Some(site_events) => site_events?,

@@ -85,6 +85,7 @@ pub async fn serve<H: Host>(hospital: Arc<Hospital<H>>) -> Result<()> {
     let shut_out = tokio::select! {
         shut_out = all.run() => shut_out,
         shut_out = keep_credentials_fresh(&nodes) => shut_out,
+        never = hospital.failures.keep_reporting(true) => never,
     };
     all.wind_up().await;
     Err(Stopped::ShutOut(shut_out).into())
@@ -277,6 +278,7 @@ impl<H: Host> All<H> {
         let (study, [first, longest]) = (approval.study.clone(), PAUSES_AFTER_FAILURE);
         let vitals = self.hospital.options.vitals.of_study(&study);
         vitals.change(|now| (now.refusal, now.is_resting) = (None, false));
+        self.hospital.failures.note_end(&study, &outcome);
         let Err(error) = outcome else {
             // A node that lags would have it start the study again.
             self.asked = self.asked.take().map(|(_, about)| (Instant::now(), about));
@@ -284,6 +286,8 @@ impl<H: Host> All<H> {
             return;
         };
         if matches!(error.downcast_ref(), Some(Stopped::ApprovalWithdrawn(_))) {
+            // The report names only approved studies, and this one may be approved again.
+            self.hospital.failures.clear(&study);
             return info!(%study, "the approval was withdrawn or replaced, so the work under it has stopped");
         }
         let pause = match self.resting.get(&study) {

@@ -14,8 +14,12 @@ use anyhow::Result;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::info;
-use wardround_trainer::{Failure, Task, Trained, Trainer, Turn};
+use wardround_identity::Name;
+use wardround_net::blocking;
+use wardround_trainer::{Failure, StartFailure, Task, Trained, Trainer, Turn};
 
+use super::failures::Failures;
+use super::given_models::GivenModels;
 use super::host::{Host, Started};
 use super::listed_folders::{self, Seen, StateFolder};
 use super::recipe::Recipe;
@@ -37,7 +41,15 @@ pub struct ManagedTrainer<H: Host> {
     pause: Duration,
 }
 
+/// Where the failures of a study's trainer to start are reported, and what decides how much is said of them.
+pub struct Reporting {
+    pub study: Name,
+    pub failures: Failures,
+    pub given_models: GivenModels,
+}
+
 struct Shared<H: Host> {
+    reporting: Reporting,
     host: Arc<H>,
     recipe: Recipe,
     seats: Seats,
@@ -59,6 +71,10 @@ struct State {
     /// Whether its tasks have differential privacy. Nothing may then show how long it works, not even to another study.
     has_noise: bool,
     has_study_ended: bool,
+    /// Whether the kit has been told that this trainer gets models.
+    has_had_a_task: bool,
+    /// The last cause that a failure to start has shown. A new process shows none until it has failed twice.
+    start_failure: Option<StartFailure>,
 }
 
 /// Keeps the trainer from being stopped for idleness or for its seat.
@@ -76,9 +92,10 @@ impl<H: Host> ManagedTrainer<H> {
         host: Arc<H>,
         recipe: Recipe,
         seats: Seats,
+        reporting: Reporting,
     ) -> (Self, impl Future<Output = Result<Infallible>>) {
         let state = watch::Sender::default();
-        let shared = Arc::new(Shared { host, recipe, seats, process: Mutex::new(None), state });
+        let shared = Arc::new(Shared { reporting, host, recipe, seats, process: Mutex::new(None), state });
         (Self { shared: shared.clone(), pause: Duration::ZERO }, async move { shared.manage().await })
     }
 
@@ -98,6 +115,7 @@ impl<H: Host> ManagedTrainer<H> {
             if let Some(trainer) = &mut *process.lock().await
                 && let Ok(declared) = timeout(LOOK_EVERY, trainer.samples()).await
             {
+                self.shared.report_start(declared.is_ok(), trainer.start_failure());
                 let samples = Some(declared?);
                 state.send_modify(|now| {
                     (now.samples, now.start_took) = (samples, now.spawned.map(|at| at.elapsed()))
@@ -140,8 +158,12 @@ impl<H: Host> Trainer for ManagedTrainer<H> {
     }
 
     async fn train(&mut self, task: Task) -> Result<Trained, Failure> {
+        if !self.shared.state.borrow().has_had_a_task {
+            let given_models = self.shared.reporting.given_models.clone();
+            blocking(move || given_models.note()).await;
+        }
         let has_noise = task.privacy.is_some();
-        self.shared.state.send_modify(|now| now.has_noise = has_noise);
+        self.shared.state.send_modify(|now| (now.has_noise, now.has_had_a_task) = (has_noise, true));
         self.shared.process.lock().await.as_mut().ok_or_else(stopped)?.train(task).await
     }
 
@@ -155,6 +177,17 @@ impl<H: Host> Trainer for ManagedTrainer<H> {
 }
 
 impl<H: Host> Shared<H> {
+    /// Only the starts before the first success are reported. With differential privacy, a later failure must not show.
+    fn report_start(&self, has_succeeded: bool, shown: Option<StartFailure>) {
+        let Reporting { study, failures, given_models } = &self.reporting;
+        if has_succeeded || self.state.borrow().samples.is_some() {
+            return failures.clear(study);
+        }
+        self.state.send_modify(|now| now.start_failure = shown.or(now.start_failure));
+        let cause = self.state.borrow().start_failure.filter(|_| given_models.has_had_none());
+        failures.note(study, cause.unwrap_or(StartFailure::TrainerFailed));
+    }
+
     async fn manage(&self) -> Result<Infallible> {
         let mut time_to_start = FIRST_TIME_TO_START;
         loop {

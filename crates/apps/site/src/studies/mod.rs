@@ -3,11 +3,14 @@
 //! [`Studies`] runs an [`Agent`](crate::Agent) for each study. `one` does that for a single study, `series` for the runs of a
 //! series in turn, and `all` for every approved study side by side. `recipe` chooses a study's trainer, and
 //! `managed_trainer` starts and stops it. `place` finds a study's state folder, and `listed_folders` is the kit's record
-//! of those. Processes and connections come from a [`Host`], so that a simulator can supply its own.
+//! of those. `failures` tells the coordinator why a study cannot start. Processes and connections come from a [`Host`], so
+//! that a simulator can supply its own.
 
 mod all;
 mod assignment;
 mod ended_runs;
+mod failures;
+mod given_models;
 mod host;
 mod interim;
 mod left;
@@ -24,7 +27,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
-use wardround_identity::Name;
+use wardround_identity::{Approvals, Name};
+use wardround_protocol::StartFailure;
 
 pub use self::assignment::Assignment;
 pub use self::host::{Host, Started};
@@ -47,11 +51,32 @@ impl<H: Host> Studies<H> {
 
     /// Works for the study or the series of this name, or else for the only one that could be meant, until it ends.
     pub async fn serve_one(&self, name: Option<&Name>) -> Result<()> {
+        let outcome = tokio::select! {
+            outcome = self.work_until_the_end(name) => outcome,
+            never = self.0.failures.keep_reporting(false) => never,
+        };
+        if outcome.is_err() {
+            let approvals = Approvals::in_kit(&self.0.options.kit);
+            let is_unapproved = |name: &&Name| matches!(approvals.get(name), Ok(None));
+            if let Some(name) = name
+                .filter(is_unapproved)
+                .filter(|it| approvals.runs_of(it).is_ok_and(|runs| runs.is_empty()))
+            {
+                self.0.failures.note(name, StartFailure::NotApproved);
+            }
+            self.0.failures.report_before_exit().await;
+        }
+        outcome
+    }
+
+    async fn work_until_the_end(&self, name: Option<&Name>) -> Result<()> {
         let Options { kit, state, .. } = &self.0.options;
         let work_for = async |study: &Name, series: Option<&Name>, folder: &Path| {
             let work =
                 Work { study: study.clone(), series: series.cloned(), folder: folder.into(), seats: None };
-            self.0.work_for(work).await
+            let outcome = self.0.work_for(work).await;
+            self.0.failures.note_end(study, &outcome);
+            outcome
         };
         match Assignment::of(kit, name, Some(state))? {
             Assignment::Study(approval) => {

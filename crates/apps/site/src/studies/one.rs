@@ -16,9 +16,11 @@ use wardround_disk::Disk;
 use wardround_identity::{Approval, Approvals, Kit, Name, Role};
 use wardround_net::blocking;
 
+use super::failures::Failures;
+use super::given_models::GivenModels;
 use super::host::Host;
 use super::listed_folders::{self, StateFolder};
-use super::managed_trainer::{LOOK_EVERY, ManagedTrainer};
+use super::managed_trainer::{LOOK_EVERY, ManagedTrainer, Reporting};
 use super::recipe::{Given, Recipe};
 use super::seats::Seats;
 use super::spent_by_the_log::charge_forgotten_uploads;
@@ -45,6 +47,7 @@ pub struct Options {
 pub struct Hospital<H> {
     pub options: Options,
     pub host: Arc<H>,
+    pub failures: Failures,
     site: Name,
 }
 
@@ -74,7 +77,8 @@ impl<H: Host> Hospital<H> {
         wardround_net::check_proxy(&kit)?;
         ensure!(kit.role() == Role::Site, Stopped::NotASite(kit.role()));
         options.vitals.change(|now| now.membership_ends = Some(kit.membership().body.not_after));
-        Ok(Self { options, host: Arc::new(host), site: kit.name() })
+        let failures = Failures::new(&options.kit);
+        Ok(Self { options, failures, host: Arc::new(host), site: kit.name() })
     }
 
     /// Returns when the study ends, or when the site cannot go on in it.
@@ -102,9 +106,11 @@ impl<H: Host> Hospital<H> {
         let _only_agent = listed_folders::become_the_agent_for(&approval)?;
 
         let vitals = if seats.is_some() { vitals.of_study(&study) } else { vitals.clone() };
+        let given_models = GivenModels::new(&approval, &recipe, &own.folder);
+        let reporting = Reporting { study: study.clone(), failures: self.failures.clone(), given_models };
         let claimed = Claimed { approval: approval.clone(), series, policy, state, own, vitals };
         let (trainer, manage) =
-            ManagedTrainer::new(self.host.clone(), recipe, seats.unwrap_or(Seats::new(None)));
+            ManagedTrainer::new(self.host.clone(), recipe, seats.unwrap_or(Seats::new(None)), reporting);
         tokio::select! {
             ended = self.run_in_either_folder(&claimed, trainer, begins_in_kit) => return ended,
             failed = manage => return failed.map(drop),

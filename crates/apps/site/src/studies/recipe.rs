@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use tracing::warn;
 use wardround_identity::{Approval, Approvals, Name};
+use wardround_protocol::StartFailure;
 
 use crate::policy::{Policy, StudyRules, TrainerRules};
 
@@ -55,13 +56,21 @@ impl Recipe {
                  [studies.\"{study}\"], as in command = [\"python\", \"train.py\"]",
                 Policy::FILE
             )
-        })?;
+        });
+        let command = command.context(StartFailure::NoTrainer)?;
         let keeps_running = !given.serves_all || own.is_some_and(|own| own.keep_running);
         let mut variables = naming(given.site);
         variables.push(("WARDROUND_STUDY", study.to_string()));
         variables.extend((!keeps_running).then(|| ("WARDROUND_STOPS_BETWEEN_ROUNDS", "1".into())));
         let (kit, state) = (approval.kit().into(), given.state.into());
         Ok(Self { command, variables, rules: policy.trainer.clone(), kit, state, keeps_running })
+    }
+}
+
+impl Recipe {
+    /// What makes two studies' trainers the same program, which may keep its files in the same place.
+    pub(super) fn identity(&self) -> impl serde::Serialize {
+        Vec::from_iter(self.command.iter().map(|word| word.to_string_lossy().into_owned()))
     }
 }
 

@@ -28,6 +28,9 @@ pub struct Args {
     /// Serve /metrics, /healthz and /readyz here, in plain HTTP and to anyone. Keep it off the internet
     #[arg(long, value_name = "IP:PORT")]
     monitor: Option<SocketAddr>,
+    /// Have /metrics name each site that is failing, so that an alert can. Whoever reaches that port then learns it too
+    #[arg(long, requires = "monitor")]
+    monitor_names_sites: bool,
     /// Vouch that --data is neither wiped nor an old copy, so that the node need not hear from peers that are gone
     /// for good. If that is untrue, a saved model can be lost. An empty folder is refused. Never leave it in a
     /// service file
@@ -58,6 +61,7 @@ pub async fn run(args: Args) -> Result<()> {
         data,
         listen,
         monitor,
+        monitor_names_sites,
         trust_disk,
         validate,
         certificate_lifetime,
@@ -85,6 +89,7 @@ pub async fn run(args: Args) -> Result<()> {
         witness,
         listen,
         monitor,
+        monitor_names_sites,
         trust_disk,
         validate,
         certificate_lifetime,

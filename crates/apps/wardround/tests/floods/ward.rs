@@ -69,6 +69,7 @@ impl Ward {
                 witness: None,
                 listen: replica.listen,
                 monitor: Some(monitor),
+                monitor_names_sites: false,
                 trust_disk: false,
                 validate: None,
                 certificate_lifetime: STALL,

@@ -8,6 +8,7 @@ use futures::future::OptionFuture;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, info, warn};
+use wardround_protocol::release::Release;
 use wardround_protocol::{
     Enclosed, ModelQuery, Poll, SiteEvent, SiteEvents, SiteTimes, Stage, TrainingKept, Work,
 };
@@ -219,7 +220,8 @@ impl<L: Link> Nodes<L> {
         poll: &Poll,
         on_heartbeat: impl Fn() + Send + Sync,
     ) -> Result<SiteEvents, Error> {
-        let site_events = self.link(node).poll(poll, on_heartbeat).await?;
+        let poll = Poll { release: Some(Release::this()), ..*poll };
+        let site_events = self.link(node).poll(&poll, on_heartbeat).await?;
         if site_events.stepped_aside {
             self.polls.stepped_aside.send_replace(node);
             return Err(Error::Unavailable("a node has stepped aside".into()));

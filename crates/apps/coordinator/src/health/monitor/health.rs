@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use wardround_identity::{Digest, Kit, Membership, Role, Time};
-use wardround_ledger::{Round, Study};
+use wardround_ledger::{Enrolment, Round, Study};
 use wardround_protocol::release::RELEASE;
-use wardround_protocol::{Health, PeerHealth, Status};
+use wardround_protocol::{FailingSite, Health, PeerHealth, SiteFailure, Standing, StartFailure, Status};
 
 use crate::intake::Intake;
 use crate::log::LogView;
@@ -27,6 +27,8 @@ pub struct Monitor {
     pub lifecycle: Arc<Lifecycle>,
     pub presence: Arc<Presence>,
     pub intake: Arc<Intake>,
+    /// Whether the metrics name the sites that are failing.
+    pub names_sites: bool,
 }
 
 impl Monitor {
@@ -52,6 +54,7 @@ impl Monitor {
                     .for_each(|why| *why = "of its teams; an operator can see more".into());
             }
             status.site_wait.iter_mut().for_each(|wait| wait.sites.clear());
+            status.failing_sites.retain(|it| it.site == member.name && member.role == Role::Site);
             status.lack_local_tensors.clear();
             status.spoiled.iter_mut().for_each(|spoiled| spoiled.sites.clear());
         }
@@ -72,7 +75,10 @@ impl Monitor {
         let is_online = |site: u32| online.get(site as usize) == Some(&true);
         let retry_wait = study.and_then(|study| study.retry_wait(ledger.roster(), self.log.now(), is_online));
         let (mut standings, mut sites_enrolled, mut sites_online) = (BTreeMap::new(), 0, 0);
-        for (_, site, standing) in ledger.standings(study, self.log.now()) {
+        let mut failing_sites = Vec::new();
+        for (name, site, standing) in ledger.standings(study, self.log.now()) {
+            let failure = study.and_then(|it| self.failure_of(it, site, standing, is_online(site.number)));
+            failing_sites.extend(failure.map(|failure| FailingSite { site: name.clone(), failure }));
             *standings.entry(standing).or_default() += 1;
             if standing.refusal().is_none() {
                 sites_enrolled += 1;
@@ -108,6 +114,7 @@ impl Monitor {
             coverage: study.and_then(|study| {
                 study.coverage(ledger.roster(), self.log.now(), is_online, self.training_kept(study.digest))
             }),
+            failing_sites,
             lack_local_tensors: study.map(Study::sites_lacking_local_tensors).unwrap_or_default(),
             stretch: study.and_then(|study| study.time_spent().stretch()),
             time_spent: study.map(Study::time_spent).unwrap_or_default(),
@@ -140,6 +147,24 @@ impl Monitor {
                 .map(|study| self.gossip.vitals.unable_to_validate(study.digest))
                 .unwrap_or_default(),
         }
+    }
+
+    /// Why a site gives a running study no updates, if it has said so. What keeps it from starting comes first.
+    pub fn failure_of(
+        &self,
+        study: &Study,
+        site: &Enrolment,
+        standing: Standing,
+        is_online: bool,
+    ) -> Option<SiteFailure> {
+        let name = &site.membership.body.name;
+        let is_shut_out = matches!(standing, Standing::Revoked | Standing::Convicted | Standing::Expired);
+        if study.is_finished() || is_shut_out || !study.charter.body.members.has_site(name) {
+            return None;
+        }
+        let reported = self.presence.agents.failure(site.number, study.digest).filter(|_| !is_online);
+        let cause = reported.or((standing == Standing::Unapproved).then_some(StartFailure::NotApproved));
+        cause.map(|cause| SiteFailure::Start { cause }).or_else(|| study.failure_of(name))
     }
 
     pub fn health(&self) -> Health {

@@ -1,7 +1,7 @@
 //! Prometheus metrics. Gauges are read from the node at each scrape, so none can drift from the state.
 //!
 //! The only label whose values come from outside is `study`, and the root signs each study. So the number of series does
-//! not grow with sites or rounds.
+//! not grow with rounds. It grows with sites only if the operator has asked for the names of those that are failing.
 //!
 //! A new gauge is one row in `of_node`, or in `of_study` if each study has its own. A counter goes into [`Tallies`],
 //! and `chronicle` adds to it for each audit line. `python/tests/test_monitoring.py` reads them from a running cluster.
@@ -19,7 +19,10 @@ use prometheus_client::registry::Registry;
 use serde::Serialize;
 use wardround_identity::Time;
 use wardround_ledger::{Ledger, Round, Study};
-use wardround_protocol::{BackupStatus, EncodingStatus, Health, SicknessCause, Stage, Status};
+use wardround_protocol::{
+    BackupStatus, EncodingStatus, FailingSite, Health, SicknessCause, SiteFailure, Stage, StartFailure,
+    Status,
+};
 
 use super::health::Monitor;
 use crate::intake::Effort;
@@ -194,6 +197,7 @@ fn of_node(monitor: &Monitor, health: &Health) -> Gauges {
 fn register_studies(monitor: &Monitor, tallies: &Tallies, registry: &mut Registry) {
     let mut families = BTreeMap::new();
     let stages = Family::<Labels<2>, Gauge<u64, AtomicU64>>::default();
+    let failing = Family::<Vec<(&str, String)>, Gauge<u64, AtomicU64>>::default();
     let in_use = Vec::from_iter(monitor.log.ledger().studies().in_use().map(|study| study.digest));
     for digest in in_use {
         let (status, ledger) = (monitor.status(Some(digest)), monitor.log.ledger());
@@ -205,11 +209,28 @@ fn register_studies(monitor: &Monitor, tallies: &Tallies, registry: &mut Registr
             let family: &Family<Labels<1>, Gauge<f64, AtomicU64>> = families.entry((name, help)).or_default();
             family.get_or_create(&[label()]).set(value);
         }
+        // The metric must exist before the first failure, or a dashboard could not tell it from a mistyped one.
+        _ = failing.get_or_create(&vec![label(), ("cause", name_of(&StartFailure::TrainerFailed))]);
+        for FailingSite { site, failure } in status.failing_sites.iter().filter(|it| it.failure.is_lasting())
+        {
+            let cause = match failure {
+                SiteFailure::Start { cause } => name_of(cause),
+                SiteFailure::Round { cause, .. } => name_of(cause),
+            };
+            let mut labels = vec![label(), ("cause", cause)];
+            labels.extend(monitor.names_sites.then(|| ("site", site.to_string())));
+            failing.get_or_create(&labels).inc();
+        }
         for stage in STAGES {
             stages.get_or_create(&[label(), ("stage", name_of(&stage))]).set((stage == status.stage).into());
         }
     }
     families.into_iter().for_each(|((name, help), family)| registry.register(name, help, family));
+    registry.register(
+        "sites_failing",
+        "Sites that cannot start, or keep withdrawing, for that cause",
+        failing,
+    );
     registry.register("round_stage", "1 for the stage that the round is in", stages);
 }
 

@@ -1,6 +1,7 @@
 //! What a node tells those who watch it: its health, its metrics, and a log line for each round.
 //!
-//! The monitoring port has no credentials, so it names the studies but no site, and says nothing of any model's quality.
+//! The monitoring port has no credentials, so it says nothing of any model's quality. It names the studies, and a site
+//! only if the operator has asked for that.
 
 mod chronicle;
 mod health;

@@ -13,7 +13,8 @@ use super::sites::UNCONFINED;
 
 const IN_EVERY_KIT: &[&str] = &["certificate.pem", "cluster.toml", "identity.key", "root.pub"];
 const IN_THE_ROOTS_FOLDER: &[&str] = &["cluster.toml", "root.key", "root.pub"];
-const IN_A_SITES_KIT: &[&str] = &["budget-records.jsonl", "state-folders.jsonl", "used-models.jsonl"];
+const IN_A_SITES_KIT: &[&str] =
+    &["budget-records.jsonl", "given-models.txt", "state-folders.jsonl", "used-models.jsonl"];
 const IN_A_NODES_KIT: &[&str] =
     &["cluster-membership.json", "cluster.key", "milestone.json", "revoked.json", "rotation.key"];
 /// A study's name follows each of these.

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use wardround_client::{Client, Node};
 use wardround_identity::{Membership, Name};
 use wardround_program::output::Output;
-use wardround_protocol::{Absence, AbsenceCause, Participation, SiteStatus, Standing};
+use wardround_protocol::{Absence, AbsenceCause, Participation, SiteFailure, SiteStatus, Standing};
 
 use crate::session::{Session, obvious_study, warn_if_stale};
 
@@ -39,6 +39,8 @@ pub async fn run(session: &Session, study: Option<Name>, only_offline: bool, out
         online,
         absence,
         participation,
+        failure,
+        release,
         ..
     } in &sites
     {
@@ -54,9 +56,14 @@ pub async fn run(session: &Session, study: Option<Name>, only_offline: bool, out
         let Participation { invited, counted, wasted_ms, .. } = participation;
         let (online, wasted_min) = (if *online { "online" } else { "offline" }, wasted_ms / 60_000);
         let region = region.as_ref().map_or("-", Name::as_str);
-        let why = absence.map_or(String::new(), |absence| format!("  {}", in_words(absence)));
+        // An old withdrawal does not explain why a site is offline now.
+        let absence = absence.filter(|_| !matches!(failure, Some(SiteFailure::Start { .. })));
+        let why = absence.map(in_words).into_iter().chain(failure.map(|failure| failure.to_string()));
+        let why = why.reduce(|first, second| format!("{first}; {second}"));
+        let why = why.map_or(String::new(), |why| format!("  {why}"));
+        let release = release.as_deref().unwrap_or("-");
         println!(
-            "{name:width$}  {standing:26}  {online:7}  counted in {counted:4} of {invited:4}  {wasted_min:4} min wasted  {key}  {region}{why}"
+            "{name:width$}  {standing:26}  {online:7}  counted in {counted:4} of {invited:4}  {wasted_min:4} min wasted  {key}  release {release:6}  {region}{why}"
         );
     }
     never_counted(sites.iter().map(|site| site.participation)).for_each(|advice| eprintln!("{advice}"));

@@ -14,7 +14,9 @@ use wardround_identity::{Name, Time};
 use wardround_model::Metrics;
 use wardround_program::output::{self, Output};
 use wardround_protocol::privacy::Privacy;
-use wardround_protocol::{ClusterStatus, Coverage, NodeStatus, PrivacySpent, Stage, Standing, Status};
+use wardround_protocol::{
+    ClusterStatus, Coverage, FailingSite, NodeStatus, PrivacySpent, Stage, Standing, Status,
+};
 
 use self::waiting::Waiting;
 use crate::commands::{cluster, metrics};
@@ -191,6 +193,7 @@ fn describe(status: &Status) -> String {
         ("repeats", status.encoding.describe_repeats()),
         ("uploads", status.encoding.describe_uploads()),
         ("sites", Some(sites(status))),
+        ("failing", failing_sites(status)),
         ("teams", teams::describe(status)),
         ("mates", teams::describe_notes(status)),
         ("records", status.coverage.as_ref().map(records)),
@@ -309,6 +312,12 @@ fn sites(status: &Status) -> String {
     let others = status.standings.iter().filter(|(standing, _)| **standing != Standing::Clear);
     let others: String = others.map(|(standing, count)| format!("; {count} {}", standing.word())).collect();
     format!("{} online of {} enrolled{others}", status.sites_online, status.sites_enrolled)
+}
+
+fn failing_sites(status: &Status) -> Option<String> {
+    FailingSite::describe_all(&status.failing_sites)
+        .into_iter()
+        .reduce(|all, line| all + "\n         " + &line)
 }
 
 fn silent_nodes(status: &Status) -> Option<String> {

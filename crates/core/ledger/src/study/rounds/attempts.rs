@@ -88,7 +88,8 @@ impl Attempts {
     pub(super) fn note_abort(&mut self, ended: &Round, reason: AbortReason, lasted: Duration) {
         self.aborts += 1;
         self.last_abort = Some(reason);
-        self.withdrawals = ended.withdrawals.clone();
+        self.withdrawals.clear();
+        ended.withdrawals.values().for_each(|&cause| *self.withdrawals.entry(cause).or_default() += 1);
         self.note_misses(ended, reason);
         self.note_wait_in_vain(ended, reason, lasted);
     }

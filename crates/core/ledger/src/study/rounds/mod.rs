@@ -2,6 +2,7 @@
 
 mod attempts;
 mod contested;
+mod failures;
 mod times;
 mod uploads;
 
@@ -14,6 +15,7 @@ use wardround_protocol::numbering::round_after_restore;
 use wardround_protocol::{AbortReason, Cursor, Event, Invitation, Refusal, SiteMessage, Stage};
 
 pub(crate) use self::attempts::{Attempts, MISSES_OF_A_FAILING_SITE, USUAL_ATTEMPTS};
+use self::failures::Failures;
 use self::times::Times;
 use crate::alliance::audit::Audit;
 use crate::alliance::shared::Shared;
@@ -31,6 +33,7 @@ pub(crate) struct Rounds {
     deadline: Deadline,
     attempts: Attempts,
     participation: ParticipationBySite,
+    failures: Failures,
     records_counted_thousandths: Option<u32>,
     times: Times,
     barred_aggregators: BTreeSet<NodeId>,
@@ -87,6 +90,10 @@ impl Rounds {
 
     pub fn participation(&self) -> &ParticipationBySite {
         &self.participation
+    }
+
+    pub fn failure_of(&self, site: &Name) -> Option<wardround_protocol::SiteFailure> {
+        self.failures.of(site, self.open())
     }
 
     /// The counted sites' share of the weight in the last saved round's cohort.
@@ -190,6 +197,7 @@ impl Rounds {
     fn end(&mut self, counted: &[Name], shared: &mut Shared) -> Option<Round> {
         let ended = self.open.take()?;
         ended.convict_charged_holders(shared.roster, shared.audit);
+        self.failures.note_end(&ended);
         let lasted = shared.audit.at.since(ended.began);
         for site in &ended.invited {
             let part = if counted.binary_search(site).is_ok() {

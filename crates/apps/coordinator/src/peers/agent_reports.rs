@@ -1,0 +1,106 @@
+//! What each agent last said of itself: its release, and why it cannot work for a study. This is only shown to people, so
+//! it lives in memory.
+//!
+//! A failure stands until the agent says something else, because an agent that fails may well exit.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use wardround_identity::Digest;
+use wardround_protocol::StartFailure;
+use wardround_protocol::release::Release;
+
+/// For how long a node tells its peers of a call without a failure. They ask several times a second.
+const NEWS_LASTS: Duration = Duration::from_secs(3);
+
+/// By enrolment number and study. The study is `None` for a call about none that has been started.
+#[derive(Default)]
+pub struct AgentReports(Mutex<BTreeMap<(u32, Option<Digest>), Heard>>);
+
+/// One report, as a node passes it on.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct AgentNews {
+    pub site: u32,
+    pub study: Option<Digest>,
+    release: Release,
+    failure: Option<StartFailure>,
+    /// `None` if the sender has it from another node. Each hop would make it seem newer, so it then replaces nothing.
+    age_ms: Option<u64>,
+}
+
+#[derive(Clone, Copy)]
+struct Heard {
+    release: Release,
+    failure: Option<StartFailure>,
+    /// `None` is older than any time.
+    at: Option<Instant>,
+    is_from_the_agent: bool,
+}
+
+impl AgentReports {
+    pub fn note(&self, site: u32, study: Option<Digest>, release: Release, failure: Option<StartFailure>) {
+        let heard = Heard { release, failure, at: Some(Instant::now()), is_from_the_agent: true };
+        self.0.lock().insert((site, study), heard);
+    }
+
+    pub fn failure(&self, site: u32, study: Digest) -> Option<StartFailure> {
+        self.0.lock().get(&(site, Some(study)))?.failure
+    }
+
+    /// The release of the site's agent for this study, or else of the one that called last.
+    pub fn release(&self, site: u32, study: Option<Digest>) -> Option<Release> {
+        let reports = self.0.lock();
+        let own = reports.range((site, None)..).take_while(|((number, _), _)| *number == site);
+        let best = own.max_by_key(|((_, about), heard)| (study.is_some() && *about == study, heard.at));
+        best.map(|(_, heard)| heard.release)
+    }
+
+    /// What to tell the peers: the latest calls, and every failure, which a node that has restarted would lack.
+    pub fn news(&self) -> Vec<AgentNews> {
+        let tell = |(&(site, study), &Heard { release, failure, at, is_from_the_agent }): (&_, &_)| {
+            let age = at.filter(|_| is_from_the_agent).map(|at: Instant| at.elapsed());
+            let age_ms = age.map(|age| age.as_millis() as u64);
+            let is_news = failure.is_some() || age.is_some_and(|age| age < NEWS_LASTS);
+            is_news.then_some(AgentNews { site, study, release, failure, age_ms })
+        };
+        self.0.lock().iter().filter_map(tell).collect()
+    }
+
+    pub fn hear(&self, news: &[AgentNews]) {
+        let (mut reports, now) = (self.0.lock(), Instant::now());
+        for &AgentNews { site, study, release, failure, age_ms } in news {
+            let at = age_ms.and_then(|ms| now.checked_sub(Duration::from_millis(ms)));
+            if reports.get(&(site, study)).is_none_or(|known| known.at < at) {
+                reports.insert((site, study), Heard { release, failure, at, is_from_the_agent: false });
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_failure_outlives_the_node_that_heard_it_and_never_returns_after_the_recovery() {
+        let [first, second, restarted]: [AgentReports; 3] = Default::default();
+        let study = Digest::of(b"study");
+        first.note(0, Some(study), Release::this(), Some(StartFailure::Gpu));
+        second.hear(&first.news());
+        tokio::time::advance(100 * NEWS_LASTS).await;
+        restarted.hear(&second.news());
+        assert_eq!(restarted.failure(0, study), Some(StartFailure::Gpu));
+
+        restarted.note(0, Some(study), Release([9, 8, 7]), None);
+        let all = [&first, &second, &restarted];
+        for _ in 0..3 {
+            all.iter().for_each(|from| all.iter().for_each(|to| to.hear(&from.news())));
+            tokio::time::advance(NEWS_LASTS).await;
+            assert_eq!(all.map(|node| node.failure(0, study)), [None; 3]);
+            assert_eq!(all.map(|node| node.release(0, None)), [Some(Release([9, 8, 7])); 3]);
+        }
+    }
+}
