@@ -2,6 +2,8 @@
 
 **This bug is fixed.** We went through every place that decides whether a tensor is a statistic, and asked what a wrong guess does.
 
+**How it showed.** Every site moved the last of four numbered vectors from 1 to -0.5, under the plain mean. Release 0.5.0 saved 0. That study is now refused, and saves -0.5 with `buffers = []`.
+
 | The guess | If it was wrong | Now |
 |---|---|---|
 | Four numbered vectors of 1, 0, 0 and 1, or two before a counter, end in a variance | A trained scale was held at zero, even under the plain mean and with `running_variances = []` | Signing asks for `running_variances`, or for `buffers` |
