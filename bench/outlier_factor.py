@@ -1,6 +1,6 @@
 """Compares factors for the default clip, among honest hospitals that differ and beside hostile ones.
 
-    python bench/outlier_factor.py CASE... [--data PHYSIONET_FOLDER]
+    python bench/outlier_factor.py CASE... [--data PHYSIONET_FOLDER] [--factors NAME...]
 
 It simulates the averaging, and does not run the product. It needs `torch` and `scikit-learn`.
 `journal/bug-one-site-reverses-the-step.md` has the results.
@@ -28,6 +28,7 @@ import records
 TWELVE = [3000, 1200, 700, 450, 350, 250, 200, 150, 100, 70, 50, 30]
 SIZES = {
     "giant4": [6000, 60, 60, 60],
+    "giant5": [6000, 60, 60, 60, 60],
     "giant12": [3000] + [150] * 11,
     "unequal3": [3000, 600, 150],
     "unequal5": [3000, 400, 300, 200, 100],
@@ -38,6 +39,8 @@ FACTORS: dict[str, Callable[[int], float]] = {
     "45": lambda sites: 45,
     "8": lambda sites: 8,
     "4": lambda sites: 4,
+    "3": lambda sites: 2**1.5,  # The product rounds a factor to whole classes.
+    "2": lambda sites: 2,
     "root of n": lambda sites: sites**0.5,
     "n / 3": lambda sites: min(max(sites / 3, 2), 45),
 }
@@ -122,16 +125,17 @@ def update_of(case: Case, site: int, weights: Tensor) -> Tensor:
     return parameters_to_vector(case.network.parameters()).detach() - weights
 
 
-def play(case: Case, factor: float, is_attacked: bool) -> tuple[float, float]:
+def play(case: Case, factor: float, is_attacked: bool, is_capped: bool) -> tuple[float, float]:
     """The last score, and the share of versions that clipped a site.
 
     As many sites as the study tolerates are hostile, from the third on. They send their update times -30.
+    A capped study has a `max_samples` that makes all weights equal.
     """
     sites, clipped = len(case.parts), 0
     colluders = max(sites // 20, 1)
     samples = torch.tensor([float(len(part)) for part in case.parts])
     # A study refuses weights in which one site has nine times the rest but the second.
-    samples = samples.clamp(max=8 * samples.sort().values[:-2].sum())
+    samples = samples.clamp(max=samples.min() if is_capped else 8 * samples.sort().values[:-2].sum())
     weights = parameters_to_vector(case.network.parameters()).detach()
     for _ in range(case.rounds):
         updates = torch.stack([update_of(case, site, weights) for site in range(sites)]).nan_to_num()
@@ -149,13 +153,14 @@ def play(case: Case, factor: float, is_attacked: bool) -> tuple[float, float]:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("cases", nargs="+", help="such as class-equal12, task-unequal5 or sepsis-giant4")
+    parser.add_argument("cases", nargs="+", help="such as class-equal12, task-unequal5 or sepsis-giant4-capped")
     parser.add_argument("--data", type=Path)
+    parser.add_argument("--factors", nargs="+", choices=FACTORS, default=list(FACTORS))
     arguments = parser.parse_args()
 
     @functools.cache
     def mean_of_seeds(name: str, factor: float, is_attacked: bool) -> str:
-        kind, sizes = name.split("-")
+        kind, sizes, *options = name.split("-")
         results = []
         for seed in range(SEEDS):
             torch.manual_seed(seed)
@@ -163,15 +168,15 @@ def main() -> None:
                 case = sepsis(SIZES[sizes], seed, arguments.data)
             else:
                 case = digits(SIZES[sizes], seed, is_task=kind == "task")
-            results.append(play(case, factor, is_attacked))
+            results.append(play(case, factor, is_attacked, "capped" in options))
         score, clipped = np.mean(results, 0)
         return f"{score:.3f} ({clipped:.0%})"
 
-    print("| Case | Sites |", " | ".join(FACTORS), "|")
+    print("| Case | Sites |", " | ".join(arguments.factors), "|")
     for name in arguments.cases:
         sites = len(SIZES[name.split("-")[1]])
         for is_attacked in False, True:
-            cells = [mean_of_seeds(name, rule(sites), is_attacked) for rule in FACTORS.values()]
+            cells = [mean_of_seeds(name, FACTORS[it](sites), is_attacked) for it in arguments.factors]
             print(
                 f"| {name} | {'hostile' if is_attacked else 'honest'} |", " | ".join(cells), "|", flush=True
             )

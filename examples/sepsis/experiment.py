@@ -62,14 +62,14 @@ def run_study(arguments: argparse.Namespace) -> tuple[list[Weights], list[list[i
     """Returns every version, the sites counted in each, and what the audit log says of the run."""
     sites, rounds, folder = arguments.sites, arguments.rounds, arguments.out
     wardround.save_model(network.initial(arguments.size), folder / study.DEFAULT["model"])
-    size = {"rounds": rounds, "invite": sites * 4 // 5, "quorum": sites * 3 // 5}
-    size |= study.WHOEVER_DELIVERS
+    size = {"rounds": rounds, "invite": sites * 4 // 5, "quorum": sites * 2 // 5}
     size["precision"] = arguments.precision
     # The replay cannot know how far a site got whose time ran out.
     size["expected_training_s"] = 60
     trainer = [sys.executable, Path(__file__).with_name("train_numpy.py"), "--data", arguments.data]
-    # The replay takes the plain mean, so the study must too.
-    with Cluster(folder, study.write(folder, study.DEFAULT | study.PLAIN_MEAN | size), sites) as cluster:
+    # The replay takes the plain mean. So does the default clip, unless `updates_clipped` says otherwise.
+    terms = study.DEFAULT | study.PLAIN_MEAN | {"clip_norm": "outliers"} | size
+    with Cluster(folder, study.write(folder, terms), sites) as cluster:
         began = time.monotonic()
         facts = suffer(cluster, sites, rounds, [*trainer, "--sites", sites, "--site"])
         facts["seconds"] = round(time.monotonic() - began)

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from agent import ROOT
-from alliance import SITES, command, free_port
+from alliance import NODES, SITES, command, free_port
 from cluster import TIMEOUT_S, wait_for
 from mishaps import Mishaps, flip_a_bit, hashes, lose_memory
 
@@ -66,6 +66,28 @@ def test_trusting_a_disk_that_is_empty_loses_no_version(running):
     outcome = wait_for(lambda: running.ask_afresh(2, "model list") or running.has_exited("node-2"), "node 2")
     assert outcome is True, f"versions {list(saved)} were saved, and it lists {outcome}"
     assert "this disk cannot be trusted" in running.log("node-2")
+
+
+def test_a_data_folder_that_keeps_only_its_hidden_files_can_be_refilled_or_restored(mishaps):
+    def empty(*nodes: int) -> None:
+        mishaps.end(*(f"node-{node}" for node in nodes))
+        for node in nodes:
+            subprocess.run(f"rm -r data-{node}/*", shell=True, cwd=mishaps.folder, check=True)
+            assert any((mishaps.folder / f"data-{node}").iterdir())
+
+    mishaps.begin()
+    mishaps.advance(1)
+    saved = mishaps.versions()
+    mishaps.operate("cluster backup backup")
+    empty(3)
+    mishaps.start_node(3)
+    assert hashes(wait_for(lambda: mishaps.ask_afresh(3, "model list"), "node 3")) == saved
+
+    empty(*NODES)
+    mishaps.run("cluster restore backup --kit node-1 --data data-1")
+    mishaps.start_nodes()
+    mishaps.operate("cluster wait")
+    assert mishaps.versions() == saved
 
 
 @pytest.mark.parametrize("loses_power", [False, True])

@@ -68,6 +68,8 @@ pub struct Saved {
     pub download_errors: Vec<f64>,
     pub sums: Update,
     pub clipped: Vec<Clipped>,
+    /// The norm of each counted site's update before clipping.
+    pub norms: Vec<f64>,
     pub bits_up: f64,
     pub bits_down: f64,
     /// The forecast if the opened sum had been lost.
@@ -182,7 +184,7 @@ impl Alliance {
         let weights = Vec::from_iter(counted.iter().map(|&site| self.weights[site]));
         let total = Weights::of(weights.iter().copied()).total.max(1) as f64;
         let mut truth: Update = self.base.iter().map(|it| vec![0.0; it.len()]).collect();
-        let (mut all_sent, mut clipped) = (Vec::new(), Vec::new());
+        let (mut all_sent, mut clipped, mut norms) = (Vec::new(), Vec::new(), Vec::new());
         for site in counted {
             let (task, weight) = (Task { version: self.version, attempt, site }, self.weights[site]);
             let mut update = trainers(task);
@@ -195,7 +197,9 @@ impl Alliance {
             let mut sent =
                 Sent { integers: integers(&encoding, &upload), marks: upload.marks(&key).to_signed() };
             clipped.push(upload.clipped());
-            let mut factor = self.clip_factor(&encoding, &update);
+            let whole_norm = self.whole_norm(&update);
+            norms.push(whole_norm);
+            let mut factor = (encoding.bound() / whole_norm).min(1.0);
             assert!(
                 (upload.clipped().factor / factor - 1.0).abs() < 1e-3 || encoding.bound() == 0.0,
                 "site {site}: {:?}, not {factor}",
@@ -215,15 +219,15 @@ impl Alliance {
             }
             all_sent.push(sent);
         }
-        self.open(&encoding, &all_sent, &weights, truth, clipped)
+        self.open(&encoding, &all_sent, &weights, truth, clipped, norms)
     }
 
-    /// What the round's bound makes of an update, worked out apart from the encoder.
-    fn clip_factor(&self, encoding: &Encoding, update: &Update) -> f64 {
+    /// The norm that the round's bound applies to, worked out apart from the encoder.
+    fn whole_norm(&self, update: &Update) -> f64 {
         let real = update.iter().zip(&self.terms.tensors).filter(|(_, extent)| extent.is_real());
         let norms = real
             .map(|(values, extent)| norm(values.iter().copied()) * (self.terms.default_limit / extent.limit));
-        (encoding.bound() / norm(Vec::from_iter(norms).into_iter())).min(1.0)
+        norm(Vec::from_iter(norms).into_iter())
     }
 
     fn open(
@@ -233,6 +237,7 @@ impl Alliance {
         weights: &[u32],
         truth: Update,
         clipped: Vec<Clipped>,
+        norms: Vec<f64>,
     ) -> Result<Saved, Repeat> {
         let (mut sum, mut bad_row) = (Vec::new(), None);
         for row in encoding.layout().rows() {
@@ -282,6 +287,7 @@ impl Alliance {
             download_errors: accepted.download_errors,
             sums: decoded.sums,
             clipped,
+            norms,
             bits_up,
             bits_down,
             if_lost: opening.forecast().clone(),

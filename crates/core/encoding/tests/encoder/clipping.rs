@@ -229,3 +229,30 @@ fn one_site_cannot_stop_a_study_by_staying_just_above_a_fixed_bound() {
     let saved = alliance.run(1, |task, _| [1e-4, 1e-4, 3e-4, 7e-4, 1e-4, 1e-4][task.site]);
     assert_eq!(clipped_sites(&saved), [3]);
 }
+
+/// The step as a share of the honest update, and how many sites the log calls clipped. All sites weigh the same, and the
+/// honest ones send the same update, whose norm is just inside its class. From the second version on, site 0 sends that
+/// update times `-times`.
+fn attacked(sites: usize, factor: u32, times: f64) -> (f64, usize) {
+    let mut alliance = Alliance::new(&vec![100; sites], &[1000], 1.0);
+    alliance.terms.outlier_factor = factor;
+    let honest = |_| vec![vec![1e-3; 1000]];
+    alliance.save(honest);
+    // A bound is the upper edge of a class, and so is any bound over a power of two.
+    let value = 1.001 * alliance.encoding().bound() / 64.0 / 1000f64.sqrt();
+    let saved = alliance.save(|task| vec![vec![if task.site == 0 { -times * value } else { value }; 1000]]);
+    (saved.step[0][0] / value, saved.outliers())
+}
+
+/// The limits that `docs/threat-model.md` states.
+#[test]
+fn one_site_reverses_the_step_only_among_as_few_equal_sites_as_the_threat_model_says() {
+    for (factor, unnoticed, most_sites) in [(4, 5.6, 6), (2, 2.8, 3)] {
+        let (step, clipped) = attacked(most_sites, factor, unnoticed);
+        assert!(step < 0.0 && clipped == 0, "{step} with {clipped} clipped");
+        for times in [unnoticed, 1.02 * unnoticed, 30.0] {
+            let (step, clipped) = attacked(most_sites + 1, factor, times);
+            assert!(step > 0.0 && clipped == usize::from(times > unnoticed), "{step} with {clipped} clipped");
+        }
+    }
+}

@@ -3,6 +3,7 @@
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use wardround_plan::ClipNorm;
+use wardround_plan::RepeatCause::{NoBound, Outlier};
 
 use crate::alliance::Saved;
 use crate::alliance::Size::{Large, Small};
@@ -220,6 +221,24 @@ fn any_tensor() -> impl Strategy<Value = Tensor> {
     (dist, len, -8.0..0.6).prop_map(|(dist, len, exponent)| tensor(dist, len, 10f64.powf(exponent)))
 }
 
+/// A scalar with a long tail can make an honest site four times as large as the rest. Only such a site may be clipped, and
+/// only the one repeat that tightens the bound for it comes on top of the one that a jump may cost.
+fn save_under_the_default_clip(study: &mut Study) {
+    let (saved, repeats) = study.save();
+    let mut norms = saved.norms.clone();
+    norms.sort_by(|one, other| other.total_cmp(one));
+    let rest = norms[study.alliance.colluders as usize];
+    for (clipped, norm) in saved.clipped.iter().zip(saved.norms) {
+        assert!(
+            if clipped.is_outlier { norm > 4.0 * rest } else { clipped.factor == 1.0 },
+            "{norm} of {rest}"
+        );
+    }
+    let causes = &study.alliance.repeats[study.alliance.repeats.len() - repeats..];
+    let tightened = causes.iter().filter(|(_, cause)| matches!(cause, Outlier | NoBound)).count();
+    assert!(tightened <= 1 && repeats - tightened <= 1, "{causes:?}");
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 48, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
 
@@ -232,13 +251,15 @@ proptest! {
         seed: u64,
     ) {
         tensors.iter_mut().filter(|tensor| tensor.dist == Witness).for_each(|tensor| tensor.len = enrolled);
-        let mut study = Study::new(enrolled, size, &tensors, seed);
-        // A scalar with a long tail can make an honest site four times as large as the rest.
-        study.alliance = study.alliance.lenient();
+        let [mut lenient, mut default] = [(); 2].map(|()| Study::new(enrolled, size, &tensors, seed));
+        lenient.alliance = lenient.alliance.lenient();
         for jump in [0.0].into_iter().chain(jumps) {
-            study.multiply(10f64.powf(jump));
-            let repeats = study.save_unclipped();
+            lenient.multiply(10f64.powf(jump));
+            let repeats = lenient.save_unclipped();
             prop_assert!(repeats <= 1, "{repeats} repeats");
+
+            default.multiply(10f64.powf(jump));
+            save_under_the_default_clip(&mut default);
         }
     }
 }
