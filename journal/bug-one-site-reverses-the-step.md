@@ -41,6 +41,32 @@ Where they are few it is near 2, and does stop the attack among five equals, whi
 
 The only hospital with a class or a task was never clipped at 4. The price falls on a giant that makes a whole pass, which `status` reports. Five heavy hostile sites of 100 ruined the model under every factor, since the rest is then the largest honest site's long update. That needs `clip_norm = "median"`.
 
+## A smaller factor among few sites
+
+The factor of 4 leaves five equal sites unprotected, so we asked again whether the default could be smaller among few. This time we also tried 3, which the product rounds to 2.83. Each cell has the score, and for honest sites the share of versions that clipped one. In a *capped* study, `max_samples` makes all weights equal.
+
+| Case | Sites | **4** | 3 | 2 |
+|---|---|--:|--:|--:|
+| task, 5 equal | hostile | 0.106 | 0.829 | 0.907 |
+| class, 5 equal | hostile | 0.194 | 0.735 | 0.871 |
+| sepsis, 5 equal | hostile | 0.363 | 0.555 | 0.712 |
+| task, 5 equal | honest | 0.936 (0%) | 0.934 (5%) | 0.934 (44%) |
+| class, 5 equal | honest | 0.913 (0%) | 0.913 (0%) | 0.913 (0%) |
+| sepsis, 5 equal | honest | 0.778 (0%) | 0.778 (0%) | 0.778 (0%) |
+| sepsis, 3 unequal | honest | 0.798 (0%) | 0.798 (33%) | 0.796 (56%) |
+| sepsis, 5 unequal | honest | 0.796 (18%) | 0.795 (44%) | 0.793 (78%) |
+| sepsis, one of 4 has 100 times the records | honest | 0.781 (100%) | **0.763** (100%) | **0.747** (100%) |
+| sepsis, one of 5 has 100 times the records | honest | 0.788 (100%) | **0.769** (100%) | **0.753** (100%) |
+| the same, capped | honest | 0.702 (100%) | **0.678** (100%) | **0.656** (100%) |
+| sepsis, 5 unequal, capped | honest | 0.777 (58%) | **0.770** (98%) | **0.761** (100%) |
+
+- **A factor that depends on the number of sites** stops the attack at 2, and only weakens it at 3. It costs an honest alliance with a giant 0.035 or 0.019.
+- **A factor of 2 only where the few weights are equal** looked free, since the uncapped rows that suffer have unequal weights. But equal weights do not mean equal records. A capped study loses 0.016 to 0.046 by it, and signing itself advises a cap for lopsided sites.
+
+We built neither. The size reports of five sites with one long update are the same whether that site is hostile or only larger, and the root is the one who knows which to expect.
+
+**The exact limit.** A class is half an octave wide, so the bound is 4 to 5.66 times the largest honest update. One site among `n` equals with like updates thus reverses the step unnoticed if `n - 1 < 5.66`, which is up to six sites. We had written five. With a factor of 2 it is up to three. `one_site_reverses_the_step_only_among_as_few_equal_sites_as_the_threat_model_says` shows both limits from both sides.
+
 ## What we got wrong
 
 - We first tightened the bound again right after it had given way. A hostile site beside an honest outlier then had a round repeated in every version, and so did two honest giants that took turns. A bound that has given way now keeps its height until the rest has been lower for 12 versions, which keeps [the earlier limit](bug-repeats-on-purpose.md) of six repeats in 60 versions.
@@ -52,4 +78,4 @@ The only hospital with a class or a task was never clipped at 4. The price falls
 A sum that was opened keeps its bound. So a site that has one lost, and only then grows, has the wide bound for that version, and the tight one for the next 16. A bound that is always tight would close that, but would repeat a round whenever honest updates grow fourfold.
 The norm of very few values has a long tail. With eight heavy-tailed scalars, 3 of 8,000 honest updates were clipped, at the cost of one repeat.
 
-**The tests** are the last four in [`encoder/clipping.rs`](../crates/core/encoding/tests/encoder/clipping.rs), and `test_one_site_of_twelve_cannot_reverse_the_step` in [`test_accuracy.py`](../python/tests/test_accuracy.py).
+**The tests** are the last five in [`encoder/clipping.rs`](../crates/core/encoding/tests/encoder/clipping.rs), and `test_one_site_of_twelve_cannot_reverse_the_step` in [`test_accuracy.py`](../python/tests/test_accuracy.py).

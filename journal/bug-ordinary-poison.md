@@ -6,6 +6,8 @@
 
 With differential privacy, 15 of 100 sites [ruined the sepsis model](bug-poison-in-noise.md#the-attack-on-the-product) with updates that were within their bound.
 
+Under the default clip, "ordinary" means up to 5.7 times the largest honest update. One of up to six equal sites can so reverse a step while the log shows nobody clipped, and one of more sites if the honest updates partly cancel. [No smaller default among few sites](bug-one-site-reverses-the-step.md#a-smaller-factor-among-few-sites) was harmless to honest hospitals.
+
 **The cause.** A site proves only that its update is no larger than its bound.
 
 **Why no fix is possible.** The masks hide each update, which is their purpose, so nothing can compare one with the others. An honest hospital with unusual records could also send exactly the same update. `clip_norm = "median"` limits how far one site moves a version, and a `--validate` command can reject a version that has become worse.

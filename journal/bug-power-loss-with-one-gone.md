@@ -5,6 +5,7 @@
 **How it shows.** An independent review found it (R5). Two replicas run on intact disks, and elect no leader until [an operator vouches for the disk](../docs/runbook.md#when-restarted-replicas-wait-for-an-operator).
 It can also stop [a cluster that was just restored](bug-restore-into-two.md), if one replica loses power before another has any log. A new cluster [is no longer affected](bug-founder-without-a-log.md).
 A replica that [comes back on an empty disk](bug-empty-folder-beside-old-disk.md) counts as gone, so the same happens if all three lose power and one loses its disk.
+Five replicas wait in the same way if one is gone and the other four all lose power.
 
 **The cause.** A replica that starts and cannot prove that its disk is current must hear both others before it votes, in case its disk is an old copy.
 

@@ -1776,6 +1776,9 @@ These have had no second reader yet. All but the last three rows are in the suit
 | The ledger's tests of a clipped outlier | They first play the round that tightens the bound, and no check changed. In one, the later updates grow threefold and not tenfold, so that they need no repeat. |
 | `test_clipping_a_repeat_and_wider_uploads_show_everywhere…` | Its one repeat now has the cause `outlier`, where the sum used to wrap. |
 | The independent check's `find_bound` | It demands 4 classes where it demanded 11. |
+
+Later, `every_saved_step_is_accurate…` got the default back. Each of its 48 cases keeps its checks for a lenient study, and is also played under the default, with the same accuracy. There a site may be clipped only if its true norm is over four times the rest's, and a version may have one more repeat, only to tighten the bound. This has had no second reader.
+
 `test_a_forced_start_does_not_bring_back_a_rule_that_the_root_has_ended` keeps its case and has two more. The seeded operator of the ledger has two more acts, a new history and a backup's report, which shifts its draws.
 
 ## Votes in place of the ranking of pooled figures
@@ -1898,7 +1901,7 @@ Of the tests that were deleted with their mechanism, it read mostly the names. I
 | A heavy site that claims most of the weight, or sends zeros | **No, as the design chose.** It cost one round, and now holds the study until someone acts. |
 | The tests of faults that accept `changing_sites` | Yes for what they checked, but they no longer play the default. **The ledger's search for stalls, `liveness.rs`, has no twin with teams.** |
 | The migration's `the_opened_sum_of_an_aborted_round_stays_on_record` | **Not restored.** The record still decides whom the first revision after an upgrade exposes. |
-| The property test in the encoder's `many_sites.rs` | **Looser.** After a failure it signs the factor 45, so it no longer tries the default. The other tests of the clip keep their old cases and add the default's. |
+| The property test in the encoder's `many_sites.rs` | **Looser.** After a failure it signs the factor 45, so it no longer tries the default. The other tests of the clip keep their old cases and add the default's. It has [since been mended](#the-factor-of-the-default-clip). |
 | `test_a_small_site_that_reboots…` | **Looser than when it was written for this release.** It waits for the cohort before the reboot, and allows a lost round where it demanded that nobody trains twice. |
 | The checker's `kept.outlasts_minority` | Yes. It excuses fewer voided batches than it did for a retry, unless a node has failed. |
 
