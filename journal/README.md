@@ -624,6 +624,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [`model get --like` can write a folder that loads at random, if a module with its own head wraps the network](bug-like-a-wrapped-network.md)
 - [A running variance that the study does not name is blurred](bug-blurred-variance.md)
 - [One site of twelve reversed the step under the default clip](bug-one-site-reverses-the-step.md)
+- [The scripts that showed the known bugs of 0.5.0, run again](known-bugs-rerun.md)
 - [A model in half precision lost most of its training](bug-half-formats-lose-training.md)
 - [A server optimizer spoiled buffers, and infinite constants had no way through](bug-optimizer-spoils-buffers.md)
 - [A site's absence can choose the best version](bug-best-of-other-sites.md)

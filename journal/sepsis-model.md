@@ -54,6 +54,14 @@ to 450 on 32 cores), so the times say little.
 - Rounding was first seeded by a site's place on the ring, which is random, so no two runs could have matched bit for bit.
   It is now seeded by site and version, and a test compares a calm run's bytes with those of one whose leader dies.
 
+**Under the defaults.** Until release 0.6.0 the experiment counted whoever delivered, with a quorum of 60 and no clip, and its runs scored 0.8453 to 0.8478. It now has teams, the default clip and a quorum of 40. The goal was to stay within 0.003 of 0.847.
+
+| Run | wardround | Plain replay | Updates counted | Clipped | Aborts and repeats |
+|---|---|---|---|---|---|
+| First | 0.8449 | 0.8447 | 5,359 of 6,543 invited | 0 | 0 |
+
+A killed site now takes its team out, so fewer updates count. The replay of the same sites scores the same, so neither the masks nor the clip cost anything. The wide network was not run again.
+
 **20 million parameters.** `demo.py --size 20m --sites 8 --rounds 6 --data FOLDER`, with the leader killed: held-out AUROC
 0.530 at version 0, 0.742 at 2 and 0.779 at 6, in 153 s. No agent's peak memory (`VmHWM`, read every 3 s) was above 174 MB.
 The settings are those of the small model; this shows that the size works, not that it helps.
