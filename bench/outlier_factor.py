@@ -153,7 +153,7 @@ def play(case: Case, factor: float, is_attacked: bool, is_capped: bool) -> tuple
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("cases", nargs="+", help="such as class-equal12, task-unequal5 or sepsis-giant4-capped")
+    parser.add_argument("cases", nargs="+", help="such as class-equal12 or sepsis-giant4-capped")
     parser.add_argument("--data", type=Path)
     parser.add_argument("--factors", nargs="+", choices=FACTORS, default=list(FACTORS))
     arguments = parser.parse_args()
