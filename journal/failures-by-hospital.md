@@ -47,8 +47,10 @@ With differential privacy even the one word could tell, since a trainer that fai
 
 ## The dashboard
 
-The same trial found eleven other faults in the dashboard. Three had one root each that was worth removing:
+A trial in a browser found twelve faults in the dashboard. These three were more than slips:
 
 - The page replaced a panel whenever a figure in it changed, which dropped the focus. It now changes only the nodes that differ.
 - A study that was unknown, or slow to answer, was replaced by another without a word. The server now never answers with another study, and the page writes its study into its address.
 - The stretch blamed uploads of 23 kB for the wait for a failing site. The ledger cannot tell those two apart, so the share is now called what it is: "uploads and waits for other sites".
+
+Screenshots showed two more that no assertion had: a line about teams read "[object Object]", and a charter's terms stood under "Scores of version undefined".

@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import textwrap
 
 import numpy as np
 import pytest
@@ -342,3 +343,151 @@ def test_each_blurred_count_and_rate_is_within_an_error_that_is_stated_wherever_
     expect(search(page, "kind:saved")).to_contain_text(
         [f"records {shown['records']} ± {errors['records']:.0f}"]
     )
+
+
+def open_dashboard(page: Page, alliance: Alliance, query: str = "") -> None:
+    alliance.start("dashboard", command("dashboard --kit operator"))
+    link = wait_for(lambda: re.search(r"(http://\S+)\n", alliance.log("dashboard")), "its link")[1]
+    page.goto(link.replace("#", f"{query}#"))
+
+
+def start_second_study(scripted, name: str = "second", **terms) -> None:
+    wardround.save_model({"w": np.ones(1000, np.float32)}, scripted.folder / "second.safetensors")
+    study.write(scripted.folder, SMALLEST_STUDY | {"name": name, "model": "second.safetensors"} | terms)
+    scripted.run("study sign study.toml --root root --out second.json")
+    scripted.operate("study start study.toml --charter second.json")
+
+
+def test_it_shows_the_best_version_and_each_value_on_an_axis_that_fits(page, scripted):
+    figures = """
+    task.evaluate(loss=[0.5, -0.25, -2.0, -1.0][task.version], records=100)
+    task.report(gap=[4e-5, 3e-5, 2e-5, 1e-5][task.version])
+    """
+    scripted.open(SMALL_STEPS + textwrap.dedent(figures))
+    scripted.play(3, rounds=3, exact_metrics=True, best={"metric": "loss"}, metrics={"gap": "mean"})
+    scripted.operate("study resume")
+    wait_for(lambda: scripted.status()["finished"], "the scoring round")
+    open_dashboard(page, scripted)
+    best = re.search(r"best +(.*)", scripted.attempt("status --kit operator").stdout)[1]
+    expect(page.locator("#doing")).to_have_text(f"The study ended with version 3. The best is {best}.")
+    expect(page.locator("#best-version dd")).to_have_text("2loss -2")
+    expect(page.locator("#latest-loss dd")).to_contain_text("-1version 3")
+    expect(page.locator("#loss .point").nth(2)).to_have_text("Version 2: loss -2")
+    expect(page.locator("#loss .label")).to_have_text(["-1", "best: version 2"])
+    expect(page.locator("#quality")).to_contain_text("This study shows no AUROC.")
+    for chart in ("#loss", "#metric-chart"):
+        expect(page.locator(f"{chart} .point")).to_have_count(4)
+        box, line = page.locator(chart).bounding_box(), page.locator(f"{chart} polyline").bounding_box()
+        assert box["y"] < line["y"] < line["y"] + box["height"] / 2 < line["y"] + line["height"]
+        assert line["y"] + line["height"] < box["y"] + box["height"]
+    expect(page.locator("#metric-chart")).to_contain_text("1e-52e-53e-54e-5")
+    page.get_by_text("Figures by version").click()
+    expect(page.locator("#versions tbody tr").nth(1).locator("td")).to_have_text(["2 (best)", "-2", "2e-5"])
+
+
+def test_among_several_studies_the_page_keeps_to_its_own_and_tells_the_truth_of_each(page, scripted):
+    scripted.open()
+    scripted.play(1)
+    open_dashboard(page, scripted)
+    expect(page.locator("#doing")).to_contain_text("Paused at version 1.")
+    expect(search(page, "kind:paused").last).to_contain_text("at once")
+    expect(search(page, "teams formed")).to_contain_text(["teams (s0 100, s1 100, s2 100)"])
+
+    start_second_study(scripted, rounds=1)
+    for site in scripted.sites:
+        scripted.run(f"approve second.json --kit {site}")
+        line = f"site --kit {site} --state {site}.second --study second -- {sys.executable} train.py"
+        scripted.start(f"{site}-second", command(line), SITE=site)
+    expect(page.locator("#studies a")).to_have_text(["test1 of 1,000, paused", "second1 of 1, finished"])
+    expect(page.locator("#study")).to_have_text("test")
+    page.get_by_role("button", name="Saved").click()
+    expect(page.locator("#lines tbody tr")).to_have_text([re.compile("saved.*study test ")])
+    page.get_by_label("All studies").check()
+    expect(page.locator("#lines tbody tr")).to_contain_text(["study second ", "study test "])
+
+    # The focus must outlast a new version.
+    page.get_by_role("link", name="second").focus()
+    scripted.operate("study pause --study test --at-version 2")
+    expect(page.locator("#studies a").first).to_contain_text("2 of 1,000")
+    page.keyboard.press("Enter")
+    expect(page.locator("#study")).to_have_text("second")
+
+    address = page.url.split("?")[0]
+    for mistyped in ("tset", "Not a name!"):
+        page.goto(f"{address}?study={mistyped}")
+        expect(page.locator("#title")).to_have_text("No such study")
+        expect(page.locator("main")).to_be_hidden()
+    scripted.operate("study stop --study test")
+    page.get_by_role("link", name="test").click()
+    expect(page.locator("#title")).to_have_text("Stopped")
+    expect(page.locator("#doing")).to_have_text("An operator stopped the study at version 2 of 1000.")
+    expect(page.locator("#studies a").first).to_contain_text("stopped")
+
+
+def test_an_older_study_is_not_held_up_by_a_frozen_node_and_none_is_running_without_a_majority(
+    page, scripted
+):
+    scripted.open()
+    scripted.play(1)
+    start_second_study(scripted)
+    open_dashboard(page, scripted, "?study=test")
+    expect(page.locator("#title")).to_have_text("Paused")
+    # The page reads the node that knows best, which is the leader.
+    frozen = scripted.operate("status --study test")["leader"]
+    scripted.freeze(frozen)
+    titles = set()
+
+    def is_shown_as_down() -> bool:
+        titles.add(page.locator("#title").inner_text())
+        return "down" in page.locator("#nodes tr", has_text=f"node {frozen}").inner_text()
+
+    wait_for(is_shown_as_down, "the frozen node")
+    assert "Not connected" not in titles
+    expect(page.locator("#study")).to_have_text("test")
+    scripted.end(f"node-{frozen % 3 + 1}")
+    expect(page.locator("#studies a.critical")).to_contain_text(["no majority", "no majority"])
+
+
+FAILING = """
+import os, wardround
+site = os.environ["SITE"]
+if site.endswith("-e"):
+    import monai_next
+for task in wardround.connect(samples=100):
+    assert not os.path.exists(f"{site}.raise")
+    task.submit({name: array + 0.125 for name, array in task.weights.items()})
+"""
+
+
+def test_a_failing_site_is_named_with_its_cause_and_found_by_keyboard_on_a_narrow_phone(page, scripted):
+    names = [f"university-hospital-of-the-northern-valley-campus-{campus}" for campus in "abcde"]
+    scripted.write("train.py", FAILING)
+    scripted.start_nodes()
+    scripted.enrol_sites(names)
+    scripted.start_study(rounds=1000, invite=5, expected_training_s=2)
+    scripted.operate("study pause")
+    scripted.write(f"{names[3]}.raise")
+    scripted.start_agents(*names)
+    page.set_viewport_size({"width": 360, "height": 800})
+    open_dashboard(page, scripted)
+    wait_for(lambda: scripted.advance(1) or len(scripted.audit("withdrew")) >= 2, "two withdrawals")
+
+    expect(page.locator("#title")).to_have_text("Needs attention")
+    expect(page.locator("#concerns")).to_contain_text(re.compile(f"{names[3]}: withdrew from . rounds"))
+    expect(page.locator("#concerns")).to_contain_text(f"{names[4]}: a package or a program")
+    expect(page.locator("#sites .failing")).to_have_text(names[3:])
+    expect(page.locator("#stretch")).to_contain_text("uploads and waits for other sites")
+    expect(search(page, f"Trainer failed {names[3].title()}").first).to_contain_text("cause trainer failed")
+
+    page.locator("#sites button").first.focus()
+    for key in ("ArrowDown", "ArrowRight", "Enter"):
+        page.keyboard.press(key)
+    expect(page.get_by_label("Search the audit log")).to_have_value(f'"{names[2]}"')
+    assert page.evaluate("document.documentElement.scrollWidth") <= 360
+    is_cut = "all => all.some(it => it.scrollWidth > it.clientWidth)"
+    assert not page.locator("#sites > *, #credentials, section").evaluate_all(is_cut)
+
+    (scripted.folder / f"{names[3]}.raise").unlink()
+    wait_for(lambda: scripted.advance(1) or names[3] in scripted.audit("saved")[-1]["sites"], "its recovery")
+    expect(page.locator("#sites .failing")).to_have_text(names[4:])
+    expect(page.locator("#concerns")).not_to_contain_text(f"{names[3]}: withdrew")

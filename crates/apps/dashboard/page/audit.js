@@ -5,13 +5,13 @@ import { byId, count, dot, duration, fill, html, margin, table, words } from "./
 const PAGE_LINES = 25;
 const TONES = { saved: "healthy", accepted: "ready", aborted: "critical", refused: "warning", voided: "warning", convicted: "barred" };
 /** They prove the line, and tell a reader nothing. */
-const UNSHOWN = new Set(["seq", "at", "kind", "salt", "signature", "signer", "context", "key", "named", "provenance"]);
+const UNSHOWN = new Set(["seq", "at", "kind", "salt", "signature", "signer", "authorship", "context", "key", "named", "provenance"]);
 /** The later here, the earlier in a line. */
 const FIRST = ["reason", "site", "version", "round"];
 /** These end a line, each under a heading that says whose figures they are. */
 const LAST = {
   // A round scores the version that it starts from, and not the one that it saves.
-  metrics: (metrics, { kind, version }) => group(`Scores of version ${kind === "saved" ? version - 1 : version}:`, metrics),
+  metrics: (metrics, { kind, version }) => group(version === undefined ? "Metrics:" : `Scores of version ${kind === "saved" ? version - 1 : version}:`, metrics),
   by_site: (sites) => Object.entries(sites).map(([site, own]) => group(`At ${site} alone:`, own)),
 };
 const LABELS = { auroc: "AUROC", auprc: "AUPRC", not_after: "ends" };
@@ -23,6 +23,7 @@ export class AuditLog {
   #ask;
   /** The search on show. An answer to any other is dropped. */
   #search;
+  #study;
 
   constructor(ask) {
     this.#ask = ask;
@@ -30,6 +31,7 @@ export class AuditLog {
       event.preventDefault();
       this.#start();
     };
+    byId("all-studies").onchange = () => this.#start();
     byId("older").onclick = () => this.#page({ words: this.#search.words, before: this.#search.before });
     document.addEventListener("click", ({ target }) => {
       if (!target.dataset?.words) return;
@@ -40,12 +42,19 @@ export class AuditLog {
   }
 
   /** Until someone searches or points at it, it follows the end of the log. */
-  draw({ history, nodes }) {
+  draw({ status, history, nodes }, studies) {
+    this.#study = studies.length > 1 ? status.study : undefined;
+    byId("all-studies").parentElement.hidden = !this.#study;
     const size = Math.max(history.lines_read, ...nodes.map((node) => node.health?.audit_lines ?? 0));
     const behind = history.lines_read < 0.9 * size;
     fill("audit-size", behind ? `Read ${count(history.lines_read)} of ${count(size)} lines so far` : `${count(size)} lines`);
     const follows = !this.#search || (this.#search.follows && this.#search.done && !byId("lines").matches(":hover"));
-    if (follows && !behind && this.#search?.end !== history.lines_read) this.#page({ words: "", follows: true, end: history.lines_read });
+    const end = this.#filter().study ? history.end : history.lines_read;
+    if (follows && !behind && this.#search?.end !== end) this.#page({ words: "", follows: true, end, before: end });
+  }
+
+  #filter() {
+    return this.#study && !byId("all-studies").checked ? { study: this.#study } : {};
   }
 
   #start() {
@@ -60,14 +69,14 @@ export class AuditLog {
     try {
       do {
         const before = search.before === undefined ? {} : { before: search.before };
-        const found = await this.#ask(`api/audit?${new URLSearchParams({ words: search.words, ...before })}`);
+        const found = await this.#ask(`api/audit?${new URLSearchParams({ words: search.words, ...this.#filter(), ...before })}`);
         if (this.#search !== search) return;
         lines.push(...found.lines);
         search.before = found.before;
         fill("lines", table(["Line", "Time (UTC)", "Kind", "Details"], lines.map(row), "No line matches."));
         fill("searched", search.before ? `Searched back to line ${count(search.before)}.` : "Searched back to the first line.");
         byId("older").hidden = !search.before;
-      } while (search.before > 0 && lines.length < PAGE_LINES);
+      } while (search.before > 0 && lines.length < PAGE_LINES && !search.follows);
     } catch (error) {
       fill("searched", `The search failed: ${error.message}`);
       search.end = undefined;
@@ -76,7 +85,9 @@ export class AuditLog {
   }
 }
 
-function row(line) {
+function row(logged) {
+  // A pause that names no version is logged as one at version 0.
+  const line = logged.kind === "paused" && logged.at_version === 0 ? { ...logged, at_version: null, when: "at once" } : logged;
   return [count(line.seq), time(line.at), dot(TONES[line.kind] ?? "idle", words(line.kind)), html("span", {}, ...details(line))];
 }
 
@@ -102,7 +113,10 @@ function plain(name, value) {
   if (typeof value === "number" && unit) return [label, UNITS[unit](value)];
   if (["loss", "auroc", "auprc"].includes(name)) return [label, String(Number(value.toPrecision(4)))];
   if (TIMES.has(name)) return [label, time(value)];
-  return [label, CODES.has(name) ? words(String(value)) : [value].flat().join(", ")];
+  return [label, CODES.has(name) ? words(String(value)) : [value].flat().map(item).join(", ")];
 }
+
+/** An item of a list may be a record, such as a team with each site's weight. */
+const item = (value) => (value && typeof value === "object" ? `(${Object.entries(value).map(([name, part]) => `${name} ${item(part)}`).join(", ")})` : String(value));
 
 const time = (ms) => new Date(ms).toJSON()?.slice(0, 19).replace("T", " ") ?? "";

@@ -1,12 +1,20 @@
 // Small SVG charts, drawn at the size of their box so that text stays sharp.
 
-import { byId, count, fill, note } from "./dom.js";
+import { byId, count, fill, note, short } from "./dom.js";
 
-const MARGIN = { left: 44, right: 12, top: 14, bottom: 20 };
+const MARGIN = { left: 52, right: 12, top: 14, bottom: 20 };
 
 /** An axis: its range, how to word a value, and the unit of which its ticks are round multiples. */
-export const numbers = (from, to) => ({ from, to, word: (value) => count(Number(value.toFixed(4))), unit: 1 });
-export const integers = (from, to) => ({ ...numbers(from, Math.max(to, from + 1)), leastStep: 1 });
+export const numbers = (from, to) => ({ from, to, word: (value) => short(value, 8), unit: 1 });
+export const integers = (from, to) => ({ ...numbers(from, Math.max(to, from + 1)), word: count, leastStep: 1 });
+
+/** An axis with some room around these values. It goes below zero only if they do. */
+export function around(values) {
+  const [least, most] = [Math.min(...values), Math.max(...values)];
+  const size = Math.max(Math.abs(least), Math.abs(most));
+  const room = Math.max(0.08 * (most - least), 0.005 * size) || 1;
+  return numbers(least < 0 ? least - room : Math.max(0, least - room), most + room);
+}
 
 export function times(toMs) {
   const [name, unit] = [["h", 3_600_000], ["min", 60_000]].find(([, size]) => toMs >= 4 * size) ?? ["s", 1000];
@@ -38,6 +46,19 @@ export class Chart {
     const [x, y] = points.at(-1);
     this.#add("polyline", { class: tone, points: this.#path(points) });
     return this.#add("circle", { class: tone, cx: this.x(x), cy: this.y(y), r: 3 });
+  }
+
+  /** A line that shows its last value, and any other under the pointer. */
+  curve(tone, name, points) {
+    if (!points.length) return this;
+    this.line(tone, points);
+    for (const [x, y] of points) {
+      this.#add("circle", { class: "point", cx: this.x(x), cy: this.y(y), r: 6 }, svg("title", {}, `Version ${count(x)}: ${name} ${short(y)}`));
+    }
+    const [x, y] = points.at(-1);
+    const isHigh = y > (this.up.from + this.up.to) / 2;
+    const anchor = x > this.across.to / 2 ? "end" : "start";
+    return this.#add("text", { class: "label", x: this.x(x), y: this.y(y) + (isHigh ? 15 : -7), "text-anchor": anchor }, short(y));
   }
 
   area(tone, points) {

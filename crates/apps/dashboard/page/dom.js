@@ -8,10 +8,23 @@ export function html(tag, properties, ...children) {
   return element;
 }
 
-/** Leaves the page alone if nothing has changed, so that a selection or a tooltip lasts. */
+/** Changes only what differs, so that the focus, a selection or a tooltip lasts while the figures move. */
 export function fill(id, ...children) {
-  const [old, fresh] = [byId(id), html("div", {}, ...children)];
-  if (old.innerHTML !== fresh.innerHTML) old.replaceChildren(...fresh.childNodes);
+  update(byId(id), html("div", {}, ...children));
+}
+
+function update(parent, wanted) {
+  const fresh = [...wanted.childNodes];
+  while (parent.childNodes.length > fresh.length) parent.lastChild.remove();
+  fresh.forEach((node, index) => {
+    const old = parent.childNodes[index];
+    if (!old) return parent.append(node);
+    if (old.isEqualNode(node)) return;
+    if (old.nodeName !== node.nodeName || old.nodeType !== Node.ELEMENT_NODE) return old.replaceWith(node);
+    for (const name of old.getAttributeNames()) if (!node.hasAttribute(name)) old.removeAttribute(name);
+    for (const { name, value } of node.attributes) if (old.getAttribute(name) !== value) old.setAttribute(name, value);
+    update(old, node);
+  });
 }
 
 export function table(heads, rows, ifEmpty) {
@@ -24,6 +37,12 @@ export const note = (text) => html("p", { className: "note" }, text);
 export const dot = (tone, text) => html("span", { className: `dot ${tone}` }, text);
 export const words = (code) => code.replaceAll("_", " ");
 export const count = (number) => number.toLocaleString("en");
+/** A figure in so many digits, however large or small it is. */
+export function short(number, digits = 4) {
+  const rounded = Number(number.toPrecision(digits));
+  const isPlain = rounded === 0 || (Math.abs(rounded) >= 1e-3 && Math.abs(rounded) < 1e6);
+  return isPlain ? rounded.toLocaleString("en", { maximumSignificantDigits: digits }) : rounded.toExponential();
+}
 export const byName = new Intl.Collator("en", { numeric: true }).compare;
 
 export function duration(ms) {

@@ -8,7 +8,7 @@ import { drawCurves, drawEncoding, drawFigures, drawMetrics, drawStudies, drawTe
 
 const INTERVAL_MS = 1000;
 const TIMEOUT_MS = 30_000;
-const PANELS = [drawStudies, drawFigures, drawRound, drawSites, drawCurves, drawMetrics, drawTimes, drawEncoding, drawParticipation, drawTeams, drawNodes, drawCredentials, drawInquests, drawReasons];
+const PANELS = [drawFigures, drawRound, drawSites, drawCurves, drawMetrics, drawTimes, drawEncoding, drawParticipation, drawTeams, drawNodes, drawCredentials, drawInquests, drawReasons];
 const SIGN_IN = { level: "neutral", title: "Sign in", doing: "Open the newest link that `wardround dashboard` printed. Each works once." };
 const STOPPED = { level: "critical", title: "Not connected", doing: "`wardround dashboard` does not answer, so what follows is old." };
 
@@ -42,20 +42,25 @@ async function refresh() {
     drawVerdict(SIGN_IN);
   } else if (view instanceof Error) {
     drawVerdict(STOPPED);
+    fill("studies");
   } else {
     draw(view);
   }
 }
 
-function draw({ member, verdict, cluster }) {
+function draw({ member, verdict, studies, cluster }) {
+  const shown = cluster?.status.study;
+  // Without a name in its address, the page would move on to each new study by itself.
+  if (shown && !new URLSearchParams(location.search).get("study")) history.replaceState(null, "", `?study=${shown}${location.hash}`);
   drawVerdict(verdict);
+  drawStudies(studies, shown);
+  fill("study", shown ?? "");
   fill("member", `Signed in as ${member.name}`);
   byId("sign-out").hidden = false;
   main.hidden = !cluster;
   if (!cluster) return;
-  fill("study", cluster.status.study ?? "");
   for (const panel of PANELS) panel(cluster, member);
-  auditLog.draw(cluster);
+  auditLog.draw(cluster, studies);
 }
 
 function drawVerdict({ level, title, doing, concerns = [] }) {
@@ -72,6 +77,7 @@ function drawVerdict({ level, title, doing, concerns = [] }) {
 byId("sign-out").onclick = () => call("api/sign-out", "POST").then(refresh);
 byId("site-filter").oninput = refresh;
 byId("metric").onchange = refresh;
+byId("by-version").ontoggle = refresh;
 window.onhashchange = signIn;
 await signIn();
 for (;;) {

@@ -10,6 +10,7 @@ const STATES = {
   ready: "answered",
   awaited: "awaited",
   silent: "awaited, offline",
+  failing: "failing",
   withdrew: "withdrew",
   missed: "left behind",
   barred: "barred",
@@ -18,6 +19,7 @@ const STATES = {
 };
 const MOST_NAMED = 48;
 const GRID_HEIGHT = 190;
+const LETTER_WIDTH = 7;
 
 export function drawRound({ now, status, round, history }) {
   const last = history.rounds.at(-1);
@@ -31,22 +33,38 @@ export function drawRound({ now, status, round, history }) {
   drawArrivals(logged, logged.ended_ms ?? now - shown.began, round?.time_box_ms ?? history.time_box_ms);
 }
 
-export function drawSites({ sites }) {
+export function drawSites(cluster) {
+  // A site that keeps failing is awaited in each round too, and its tile should not flicker.
+  const sites = cluster.sites.map((site) => (site.failure && site.state !== "barred" ? { ...site, state: "failing" } : site));
   const [grid, named, order] = [byId("sites"), sites.length <= MOST_NAMED, Object.keys(STATES)];
   // A few sites keep their places. Thousands are grouped by state, so that the areas can be compared.
   const byState = (a, b) => (named ? 0 : order.indexOf(a.state) - order.indexOf(b.state));
   const sorted = sites.toSorted((a, b) => byState(a, b) || byName(a.name, b.name));
   const side = Math.min(26, Math.max(5, 0.95 * Math.sqrt((grid.clientWidth * GRID_HEIGHT) / sites.length)));
-  grid.style.setProperty("--tile", `${named ? 104 : Math.floor(side)}px`);
+  const forNames = Math.min(grid.clientWidth, Math.max(104, ...sites.map((site) => 26 + LETTER_WIDTH * site.name.length)));
+  grid.style.setProperty("--tile", `${Math.floor(named ? forNames : side)}px`);
   grid.classList.toggle("named", named);
   while (grid.childElementCount > sorted.length) grid.lastChild.remove();
-  for (let tiles = grid.childElementCount; tiles < sorted.length; tiles++) grid.append(html("div", {}));
+  for (let tiles = grid.childElementCount; tiles < sorted.length; tiles++) grid.append(html("button", { tabIndex: -1 }));
   [...grid.children].forEach((tile, index) => paint(tile, sorted[index], named));
+  if (sorted.length && !grid.querySelector("[tabindex='0']")) grid.firstChild.tabIndex = 0;
 
   const groups = Map.groupBy(sites, (site) => site.state);
   const entry = (state) => html("li", { className: state }, html("b", {}, count(groups.get(state).length)), ` ${STATES[state]}`);
   fill("states", ...order.filter((state) => groups.has(state)).map(entry));
 }
+
+/** The tiles are one stop for the Tab key, however many they are, and the arrow keys move among them. */
+byId("sites").onkeydown = (event) => {
+  const tiles = [...event.currentTarget.children];
+  const columns = tiles.filter((tile) => tile.offsetTop === tiles[0].offsetTop).length;
+  const step = { ArrowLeft: -1, ArrowRight: 1, ArrowUp: -columns, ArrowDown: columns }[event.key];
+  const next = tiles[tiles.indexOf(event.target) + step];
+  if (!next) return;
+  event.preventDefault();
+  tiles.forEach((tile) => (tile.tabIndex = tile === next ? 0 : -1));
+  next.focus();
+};
 
 function ending(last) {
   if (last?.repeated) return `To be repeated, because ${last.repeated}`;
@@ -74,10 +92,10 @@ function drawArrivals(round, ageMs, timeBoxMs) {
 }
 
 function paint(tile, site, named) {
-  const state = site.state === "barred" ? site.standing : STATES[site.state];
-  const title = `${site.name}${site.region ? ` (${site.region})` : ""}: ${state}`;
+  const state = site.state === "barred" ? site.standing : (site.failure ?? STATES[site.state]);
+  const title = `${site.name}${site.region ? ` (${site.region})` : ""}: ${state}${site.release ? `; release ${site.release}` : ""}`;
   const textContent = named ? site.name : "";
   if (tile.title === title && tile.textContent === textContent) return;
-  Object.assign(tile, { title, textContent, className: site.state });
-  tile.dataset.words = site.name;
+  Object.assign(tile, { title, ariaLabel: title, textContent, className: site.state });
+  tile.dataset.words = `"${site.name}"`;
 }

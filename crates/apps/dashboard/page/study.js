@@ -1,40 +1,37 @@
 // The study so far: its key figures, learning curves and round times, and who is counted how often.
 
-import { Chart, integers, numbers, times } from "./chart.js";
-import { byId, byName, count, duration, fill, html, margin, note, table } from "./dom.js";
+import { Chart, around, integers, numbers, times } from "./chart.js";
+import { byId, byName, count, duration, fill, html, margin, note, short, table } from "./dom.js";
 
 const LEAST_BARS = 12;
 const MOST_ROWS = 6;
 const MOST_COUNTS = 25;
+const LABELS = { auroc: "AUROC", auprc: "AUPRC" };
 
 // After a restore from a backup, a version's number begins with the time, and its last six digits go on counting.
 const stepOf = (version) => (version < 1e12 ? version : version % 1e6);
 
-/** A link to each study, if there are several. */
-export function drawStudies({ studies, status }) {
+/** A link to each study, unless the only one is on show. */
+export function drawStudies(studies, shown) {
   const link = ({ name, version, rounds, level, state }) =>
     html(
       "a",
-      { href: `?study=${name}`, className: level, ariaCurrent: name === status.study ? "page" : null },
+      { href: `?study=${name}`, className: level, ariaCurrent: name === shown ? "page" : null },
       html("b", { className: "dot" }, name),
       html("small", {}, `${count(version)} of ${count(rounds)}, ${state}`),
     );
-  fill("studies", ...(studies.length > 1 ? studies.map(link) : []));
+  fill("studies", ...(studies.some(({ name }) => name !== shown) ? studies.map(link) : []));
 }
 
-function describeTimeSpent(spent) {
-  const total = Object.values(spent).reduce((sum, ms) => sum + ms);
-  const share = (ms) => `${((100 * ms) / total).toFixed(1)}%`;
-  return `times the slowest sites' training; downloads ${share(spent.fetching_ms)}, uploads ${share(spent.uploading_ms)}, unmasking and saving ${share(spent.saving_ms)}, aborts and waits between rounds ${share(spent.lost_ms)}`;
-}
-
-export function drawFigures({ status, nodes, history }) {
+export function drawFigures({ status, nodes, history, time_spent }) {
   const ended = history.rounds.filter((round) => round.ended_ms !== null);
   const saved = ended.filter((round) => round.version !== null);
   const perVersionMs = ended.reduce((sum, round) => sum + round.ended_ms, 0) / saved.length;
   const running = saved.length > 0 && !status.finished;
-  const auroc = status.metrics?.auroc_millionths / 1e6;
-  const hasAuroc = Number.isInteger(status.metrics?.auroc_millionths);
+  const { metrics, best } = status;
+  const inMillionths = (number) => (Number.isInteger(number) ? number / 1e6 : null);
+  const [auroc, loss] = [inMillionths(metrics?.auroc_millionths), metrics?.loss ?? inMillionths(metrics?.loss_millionths)];
+  const source = (name, value) => (value === null ? "" : [margin(metrics, name).trim(), describeSource(metrics, name) ?? "pooled"].filter(Boolean).join(", "));
   const percent = (share) => (Number.isFinite(share) ? `${Math.round(100 * share)}%` : "–");
   const figure = (name, value, aside) =>
     html("div", { id: name.toLowerCase().replaceAll(" ", "-") }, html("dt", {}, name), html("dd", {}, value, html("small", {}, aside)));
@@ -46,19 +43,37 @@ export function drawFigures({ status, nodes, history }) {
     figure("Records counted", percent(status.coverage?.records_counted), "in last version"),
     figure("Training kept", percent(status.coverage?.training_kept), "in last rounds"),
     // Sites send no metrics in a study with differential privacy.
-    status.privacy
-      ? figure("Epsilon spent", status.privacy.epsilon_spent.toFixed(2), `of ${status.privacy.terms.epsilon}, for the ${status.privacy.terms.unit}`)
-      : figure("AUROC", hasAuroc ? auroc.toFixed(3) : "–", [hasAuroc && margin(status.metrics, "auroc").trim(), describeSource(status.metrics, "auroc") ?? "pooled"].filter(Boolean).join(", ")),
+    ...(status.privacy
+      ? [figure("Epsilon spent", status.privacy.epsilon_spent.toFixed(2), `of ${status.privacy.terms.epsilon}, for the ${status.privacy.terms.unit}`)]
+      : [
+          figure("AUROC", auroc?.toFixed(3) ?? "–", source("auroc", auroc)),
+          figure("Latest loss", loss === null ? "–" : short(loss), source("loss", loss)),
+          figure("Best version", best ? count(best.version) : "–", best ? describeBest(best) : "chosen by [best] in study.toml"),
+        ]),
     figure("Time per version", saved.length ? duration(perVersionMs) : "–", running ? `${duration(perVersionMs * (status.rounds - status.version))} to go` : ""),
     figure("Nodes up", nodes.filter((node) => node.answers).length, `of ${nodes.length}, ${status.leader ? `node ${status.leader} leads` : "no leader"}`),
-    ...(status.stretch ? [figure("Stretch", status.stretch.toFixed(2), describeTimeSpent(status.time_spent))] : []),
+    ...(status.stretch ? [figure("Stretch", status.stretch.toFixed(2), `times the slowest sites' training; ${time_spent}`)] : []),
   );
 }
 
-export function drawCurves({ status, history }) {
+function describeBest({ metric, site, value }) {
+  return `${value === null ? `by its hidden ${metric}` : `${LABELS[metric] ?? metric} ${short(value)}`}${site ? ` at ${site}` : ""}`;
+}
+
+export function drawCurves({ status, history: { curve } }) {
+  byId("by-version").hidden = !curve.length;
   if (status.privacy) return ["quality", "loss"].forEach((id) => Chart.empty(id, "Sites send no metrics in a study with differential privacy."));
-  drawCurve("quality", ["auroc", "auprc"], history);
-  drawCurve("loss", ["loss"], history);
+  const ifEmpty = (why) => (curve.length ? why : "Nothing yet. Trainers report it with task.evaluate().");
+  drawCurve("quality", ["auroc", "auprc"], curve, status.best, ifEmpty("This study shows no AUROC. That needs labels and scores in task.evaluate()."));
+  drawCurve("loss", ["loss"], curve, status.best, ifEmpty("This study shows no loss."));
+  if (!byId("by-version").open) return;
+  const figures = (point) => ({ AUROC: point.auroc, AUPRC: point.auprc, loss: point.loss, ...point.named });
+  const names = [...new Set(curve.flatMap((point) => Object.entries(figures(point)).filter(([, value]) => value !== null).map(([name]) => name)))];
+  const row = (point) => [
+    `${count(point.version)}${point.version === status.best?.version ? " (best)" : ""}`,
+    ...names.map((name) => (Number.isFinite(figures(point)[name]) ? short(figures(point)[name]) : "–")),
+  ];
+  fill("versions", table(["Version", ...names], curve.toReversed().map(row), ""));
 }
 
 /** The metrics that the study names: a table of the latest figures, and a chart of the chosen one. */
@@ -80,11 +95,8 @@ export function drawMetrics({ status, history }) {
     counts.forEach((records, cell) => records !== null && chart.bar("training", [cell - 0.4, cell + 0.4], [0, records], `Bin ${cell}: ${count(records)}`));
     chart.show(`The counts of ${name}${describeHidden(counts)}`);
   } else if (points.length) {
-    const values = points.map(([, value]) => value);
-    const [least, most] = [Math.min(...values), Math.max(...values)];
-    const room = 0.08 * (most - least || Math.abs(most) || 1);
-    const chart = new Chart("metric-chart", integers(0, Math.max(1, points.at(-1)[0])), numbers(least - room, most + room));
-    chart.line("training", points);
+    const chart = new Chart("metric-chart", integers(0, points.at(-1)[0]), around(points.map(([, value]) => value)));
+    markBest(chart.curve("training", name, points), status.best);
     chart.show(`${name} by version`);
   } else {
     Chart.empty("metric-chart", "This metric has nothing to draw.");
@@ -113,10 +125,10 @@ function describeHidden(counts) {
 function describeFigure(figure, isHidden) {
   if (isHidden) return "Withheld, because it could reveal a few records or one site";
   if (!figure) return "Withheld, because too few sites reported it";
-  const short = (value) => (value === null ? "hidden" : Number.isInteger(value) ? count(value) : String(Number(value.toPrecision(4))));
+  const word = (value) => (value === null ? "hidden" : Number.isInteger(value) ? count(value) : short(value));
   const { sum, mean, histogram, feature } = figure;
-  if (feature) return `count ${count(feature.count)}, mean ${short(feature.mean)}, variance ${short(feature.variance)}${describeHidden(feature.histogram)}`;
-  if (!histogram) return short((sum ?? mean).value);
+  if (feature) return `count ${count(feature.count)}, mean ${word(feature.mean)}, variance ${word(feature.variance)}${describeHidden(feature.histogram)}`;
+  if (!histogram) return word((sum ?? mean).value);
   const { shape, counts } = histogram;
   if (counts.length > MOST_COUNTS) return `${count(counts.reduce((all, records) => all + records))} in ${counts.length} cells${describeHidden(counts)}`;
   const rows = Map.groupBy(counts, (_, cell) => Math.floor(cell / shape.at(-1)));
@@ -187,13 +199,16 @@ export function drawTeams({ status, team_notes }) {
   fill("teams", table(["Each site's share of its team"], rows, "No such team has formed."), ...[...more, ...team_notes].map(note));
 }
 
-function drawCurve(id, names, { curve }) {
+function drawCurve(id, names, curve, best, ifEmpty) {
   const series = names.map((name) => curve.filter((point) => point[name] !== null).map((point) => [stepOf(point.version), point[name]]));
   const values = series.flat().map(([, value]) => value);
-  if (!values.length) return Chart.empty(id, "Nothing yet. Trainers report it with task.evaluate().");
-  const [least, most] = [Math.min(...values), Math.max(...values)];
-  const room = Math.max(0.08 * (most - least), 0.005);
-  const chart = new Chart(id, integers(0, stepOf(curve.at(-1).version)), numbers(Math.max(0, least - room), most + room));
-  names.forEach((name, index) => chart.line(name, series[index]));
-  chart.show(`${names.join(" and ")} by version`);
+  if (!values.length) return Chart.empty(id, ifEmpty);
+  const last = Math.max(...curve.map((point) => stepOf(point.version)));
+  const chart = new Chart(id, integers(0, last), around(values));
+  names.forEach((name, index) => chart.curve(name, LABELS[name] ?? name, series[index]));
+  markBest(chart, best).show(`${names.join(" and ")} by version`);
+}
+
+function markBest(chart, best) {
+  return best && stepOf(best.version) <= chart.across.to ? chart.moment(stepOf(best.version), `best: version ${count(best.version)}`) : chart;
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use serde::Serialize;
 use wardround_audit::{Logged, Retired, RetiredEvent};
 use wardround_identity::{Digest, Name, Time};
-use wardround_protocol::{AbortReason, AllianceEvent, Event, Line, Refusal};
+use wardround_protocol::{AbortReason, AllianceEvent, Event, Line, Refusal, Status};
 
 use crate::thinned::Thinned;
 
@@ -26,7 +26,11 @@ pub struct Histories {
 pub struct History {
     /// How many lines of the whole log had been read when this copy was made.
     pub lines_read: u64,
+    /// The number of the line after this study's last.
+    end: u64,
     pub time_box_ms: u64,
+    /// Whether an operator has stopped the study since its last round began.
+    has_stop_order: bool,
     pub curve: Thinned<Point>,
     /// The last of them may be under way.
     pub rounds: VecDeque<Round>,
@@ -93,7 +97,9 @@ impl Histories {
                 if matches!(event, Event::Alliance(AllianceEvent::Upgraded { format: 10.. })) {
                     self.by_study.values_mut().for_each(History::end_inquests);
                 }
-                self.by_study.entry(study).or_default().follow(at, &event);
+                let history = self.by_study.entry(study).or_default();
+                history.end = self.lines_read;
+                history.follow(at, &event);
             }
             Ok(Logged::Retired(Retired { study, event: RetiredEvent::Convicted { round, .. }, .. })) => {
                 let inquests = &mut self.by_study.entry(study).or_default().inquests;
@@ -107,12 +113,21 @@ impl Histories {
         self.last_line == Some(Digest::of(line))
     }
 
+    pub fn was_stopped(&self, status: &Status) -> bool {
+        self.by_study.get(&status.study).is_some_and(|history| history.was_stopped(status))
+    }
+
     pub fn of(&self, study: Option<Name>) -> History {
         History { lines_read: self.lines_read, ..self.by_study.get(&study).cloned().unwrap_or_default() }
     }
 }
 
 impl History {
+    /// Whether an operator has ended the study before its last version.
+    pub fn was_stopped(&self, status: &Status) -> bool {
+        self.has_stop_order && status.finished && status.version < status.rounds
+    }
+
     /// A backup leaves the open inquests out. And the round numbers jump, so the chart of the rounds begins again.
     fn note_restore(&mut self) {
         self.end_inquests();
@@ -134,7 +149,9 @@ impl History {
             Event::StudyStarted { ref settings, .. } | Event::Amended { ref settings, .. } => {
                 self.time_box_ms = settings.expected_training_ms
             }
+            Event::Stopped { .. } => self.has_stop_order = true,
             Event::Invited { round, quorum, ref sites, .. } => {
+                self.has_stop_order = false;
                 self.begin(Round { round, began: at, quorum, invited: sites.len(), ..Round::default() })
             }
             Event::Saved { version, ref metrics, .. } | Event::Scored { version, ref metrics, .. } => {

@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::time::sleep;
 use wardround_client::{Client, Error};
-use wardround_identity::{Kit, Membership, Name};
+use wardround_identity::{Kit, Membership};
 use wardround_protocol::{AuditQuery, Timing};
 
 use crate::history::Histories;
@@ -58,7 +58,7 @@ struct Dashboard {
     sign_in: SignIn,
     latest: Mutex<Latest>,
     /// The last look at each study that a page has chosen. These are taken only while a page asks.
-    chosen: Mutex<BTreeMap<Name, Arc<Look>>>,
+    chosen: Mutex<BTreeMap<String, Arc<Look>>>,
     history: Mutex<Histories>,
 }
 
@@ -83,17 +83,18 @@ impl Dashboard {
         }
     }
 
-    /// The latest look at the chosen study. Until there has been one, it is that at the study which the nodes show by default.
-    async fn latest_of(&self, study: Option<Name>) -> Latest {
+    /// The latest look at the chosen study, and never one at another.
+    async fn latest_of(&self, study: Option<&str>) -> Latest {
         let latest = self.latest.lock().clone();
         let (Some(study), Some(look)) = (study, &latest.look) else { return latest };
-        if look.status.study.as_ref() == Some(&study) {
+        let Some(status) = look.status_of(study) else { return Latest { look: None, ..latest } };
+        if look.status.study == status.study {
             return latest;
         }
-        if let Some(look) = look.at(&study, &self.client).await {
-            self.chosen.lock().insert(study.clone(), look.into());
+        if let Some(look) = look.at(status, &self.client).await {
+            self.chosen.lock().insert(study.into(), look.into());
         }
-        Latest { look: self.chosen.lock().get(&study).cloned().or(latest.look), ..latest }
+        Latest { look: self.chosen.lock().get(study).cloned(), ..latest }
     }
 
     async fn follow_audit_log(&self) -> Result<Infallible, Error> {

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use serde::Serialize;
 use tokio::time::timeout;
 use wardround_client::{Client, Error, Node};
-use wardround_identity::{Name, Time};
+use wardround_identity::Time;
 use wardround_protocol::{Health, NewestFile, Progress, SiteStatus, Status, Timing};
 
 pub struct Look {
@@ -65,12 +65,27 @@ impl Look {
         Ok(look)
     }
 
-    /// The same look, but at another of its studies. `None` if it has no such study, or its node has stopped answering.
-    pub async fn at(&self, study: &Name, client: &Client) -> Option<Self> {
-        let status = self.studies.iter().find(|status| status.study.as_ref() == Some(study))?.clone();
-        let (progress, sites) = details(client.prefer(status.node)?, &status).await.ok()?;
+    pub fn status_of(&self, study: &str) -> Option<&Status> {
+        self.studies.iter().find(|status| status.study.as_ref().is_some_and(|name| name.as_str() == study))
+    }
+
+    /// The same look, but at another of its studies. `None` if its node has stopped answering.
+    pub async fn at(&self, status: &Status, client: &Client) -> Option<Self> {
+        let node = client
+            .nodes()
+            .into_iter()
+            .find(|node| node.id() == status.node)
+            .or_else(|| client.prefer(status.node))?;
+        let (progress, sites) =
+            timeout(self.timing.delayed_answer(), details(node, status)).await.ok()?.ok()?;
+        let status = status.clone();
         let (studies, nodes) = (self.studies.clone(), self.nodes.clone());
         Some(Self { studies, status, progress, sites, nodes, lost: self.lost.clone(), ..*self })
+    }
+
+    /// Whether it is too old to say how things stand now.
+    pub fn is_stale(&self) -> bool {
+        self.taken.elapsed() > self.timing.outage()
     }
 
     pub fn healths(&self) -> impl Iterator<Item = &Health> {

@@ -19,9 +19,11 @@ const LEAST_HASH_PREFIX: usize = 8;
 
 #[derive(Deserialize)]
 pub struct Search {
-    /// The words to search for. Each must be in the line as a whole word, such as `mercy`, or as a field, such as
-    /// `round:12`.
+    /// The words to search for, in either case. Each must be in the line as a whole word, such as `mercy`, or as a field,
+    /// such as `round:12`. The page shows `trainer_failed` as two words, so those count too, unless they are in quotes.
     words: String,
+    /// Leaves out the lines about other studies. Those about none, such as an enrolment, are shown only if words match them.
+    study: Option<String>,
     before: Option<u64>,
 }
 
@@ -40,7 +42,7 @@ pub async fn run(client: &Client, search: &Search, end: u64) -> Result<Found, Er
         if found.before == 0 || wanted == 0 {
             break;
         }
-        let last = last_matches(client, &search.words, start..found.before, wanted).await?;
+        let last = last_matches(client, search, start..found.before, wanted).await?;
         found.before = if last.len() == wanted { last[0].0 } else { start };
         let lines = last.iter().rev().filter_map(|(_, line)| serde_json::from_str(line).ok());
         found.lines.extend(lines.map(shorten));
@@ -50,14 +52,14 @@ pub async fn run(client: &Client, search: &Search, end: u64) -> Result<Found, Er
 
 async fn last_matches(
     client: &Client,
-    words: &str,
+    search: &Search,
     mut seqs: Range<u64>,
     wanted: usize,
 ) -> Result<VecDeque<(u64, String)>, Error> {
     let (mut last, query) = (VecDeque::new(), AuditQuery { from: seqs.start, unsigned: true });
     let visit = |line: &[u8]| {
         let line = String::from_utf8_lossy(line);
-        if words.split_whitespace().all(|word| has(&line, word)) {
+        if search.matches(&line) {
             last.push_back((seqs.start, line.into_owned()));
             last.drain(..last.len().saturating_sub(wanted));
         }
@@ -70,22 +72,39 @@ async fn last_matches(
     }
 }
 
-fn has(line: &str, word: &str) -> bool {
-    match word.split_once(':') {
-        Some((field, value)) => {
-            has_whole(line, &format!("{field}\":{value}")) || has_whole(line, &format!("{field}\":\"{value}"))
+impl Search {
+    fn matches(&self, line: &str) -> bool {
+        #[derive(Deserialize)]
+        struct About {
+            study: Option<String>,
         }
-        None if word.len() >= LEAST_HASH_PREFIX && word.bytes().all(|byte| byte.is_ascii_hexdigit()) => {
-            line.contains(word)
-        }
-        None => has_whole(line, word),
+        let (lower, words) = (line.to_lowercase(), self.words.to_lowercase());
+        let suits = |chosen: &String| match serde_json::from_str(line) {
+            Ok(About { study: Some(study) }) => study == *chosen,
+            _ => !words.is_empty(),
+        };
+        words.split_whitespace().all(|word| has(&lower, word)) && self.study.as_ref().is_none_or(suits)
     }
 }
 
-fn has_whole(line: &str, word: &str) -> bool {
-    const EDGES: [char; 7] = ['"', ':', ',', '[', ']', '{', '}'];
+fn has(line: &str, word: &str) -> bool {
+    let has_whole = |word: &str| has_between(line, word, "\":,[]{}");
+    match word.split_once(':') {
+        Some((field, value)) => {
+            has_whole(&format!("{field}\":{value}")) || has_whole(&format!("{field}\":\"{value}"))
+        }
+        None if word.starts_with('"') && word.ends_with('"') => line.contains(word),
+        None if word.len() >= LEAST_HASH_PREFIX && word.bytes().all(|byte| byte.is_ascii_hexdigit()) => {
+            line.contains(word)
+        }
+        None => has_between(line, word.trim_matches('"'), "\":,[]{}_ "),
+    }
+}
+
+fn has_between(line: &str, word: &str, edges: &str) -> bool {
+    let is_an_edge = |letter| edges.contains(letter);
     line.match_indices(word)
-        .any(|(at, _)| line[..at].ends_with(EDGES) && line[at + word.len()..].starts_with(EDGES))
+        .any(|(at, _)| line[..at].ends_with(is_an_edge) && line[at + word.len()..].starts_with(is_an_edge))
 }
 
 fn shorten(value: Value) -> Value {
@@ -110,10 +129,21 @@ mod tests {
     fn words_and_fields_match_whole_and_hashes_by_a_part() {
         let line =
             r#"{"seq":7,"kind":"saved","round":12,"base_version":3,"hash":"0123abcdef","sites":["site-12"]}"#;
-        for word in ["saved", "site-12", "round:12", "kind:saved", "0123abcd", "seq:7"] {
+        for word in [
+            "saved",
+            "site-12",
+            "round:12",
+            "kind:saved",
+            "0123abcd",
+            "seq:7",
+            "base",
+            "\"site-12\"",
+            "hash:",
+        ] {
             assert!(has(line, word), "{word}");
         }
-        for word in ["save", "site-1", "round:1", "version:3", "kind:site-12", "0123"] {
+        for word in ["save", "site-1", "round:1", "version:3", "kind:site-12", "0123", "\"base\"", "version:"]
+        {
             assert!(!has(line, word), "{word}");
         }
     }

@@ -10,7 +10,7 @@ use axum::middleware::{Next, from_fn, from_fn_with_state};
 use axum::response::{Html, IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use wardround_protocol::StudyQuery;
+use serde::Deserialize;
 
 use crate::search::{self, Found, Search};
 use crate::view::{self, View};
@@ -38,6 +38,12 @@ const GUARDS: [(header::HeaderName, &str); 4] = [
 ];
 
 type Shared = State<Arc<Dashboard>>;
+
+/// A person may have typed it, so it need not be a valid name.
+#[derive(Deserialize)]
+struct Choice {
+    study: Option<String>,
+}
 
 pub fn router(dashboard: Arc<Dashboard>) -> Router {
     let calls = Router::new()
@@ -85,8 +91,8 @@ async fn sign_out(State(dashboard): Shared, headers: HeaderMap) {
     dashboard.sign_in.end(session(&headers));
 }
 
-async fn show(State(dashboard): Shared, Query(query): Query<StudyQuery>) -> Json<View> {
-    Json(view::of(&dashboard, dashboard.latest_of(query.study).await))
+async fn show(State(dashboard): Shared, Query(Choice { study }): Query<Choice>) -> Json<View> {
+    Json(view::of(&dashboard, study.as_deref().filter(|name| !name.is_empty())).await)
 }
 
 async fn search_audit_log(

@@ -12,6 +12,9 @@ pub struct Site {
     pub state: State,
     pub standing: Standing,
     pub not_after: Time,
+    /// Why it keeps failing, if it does.
+    failure: Option<String>,
+    release: Option<String>,
     region: Option<Name>,
     invited: u64,
     counted: u64,
@@ -59,6 +62,8 @@ pub fn describe(sites: &[SiteStatus], progress: Option<&Progress>) -> Vec<Site> 
         state: state(site),
         standing: site.standing,
         not_after: site.membership.not_after,
+        failure: site.failure.filter(|it| it.is_lasting()).map(|it| it.to_string()),
+        release: site.release.clone(),
         region: site.membership.region.clone(),
         invited: site.participation.invited,
         counted: site.participation.counted,

@@ -14,14 +14,14 @@ use crate::{Dashboard, Latest};
 pub struct View {
     member: Membership,
     verdict: Verdict,
-    /// `None` until the cluster has answered once.
+    studies: Vec<Summary>,
+    /// `None` until the cluster has answered once, or if it has no such study.
     cluster: Option<Cluster>,
 }
 
 #[derive(Serialize)]
 struct Cluster {
     now: Time,
-    studies: Vec<Summary>,
     status: Status,
     round: Option<Round>,
     nodes: Vec<NodeView>,
@@ -30,6 +30,8 @@ struct Cluster {
     encoding: Encoding,
     /// Who has no team or keeps its mates out, in the words of `wardround status`.
     team_notes: Vec<String>,
+    /// Where the time beside training went, in those words too.
+    time_spent: String,
 }
 
 /// What the encoding has done, in the words of `wardround status`.
@@ -51,9 +53,23 @@ struct Round {
     needed: u32,
 }
 
-pub fn of(dashboard: &Dashboard, Latest { look, trouble }: Latest) -> View {
-    let member = dashboard.member.clone();
-    let Some(look) = look else { return View { member, verdict: Verdict::unknown(trouble), cluster: None } };
+pub async fn of(dashboard: &Dashboard, study: Option<&str>) -> View {
+    let Latest { look, trouble } = dashboard.latest_of(study).await;
+    let (member, newest) = (dashboard.member.clone(), dashboard.latest.lock().look.clone());
+    let studies = newest.as_ref().map_or(Vec::new(), |newest| {
+        let history = dashboard.history.lock();
+        let summary = |status: &Status| Summary::of(status, history.was_stopped(status), newest.is_stale());
+        newest.studies.iter().map(summary).collect()
+    });
+    let Some(look) = look else {
+        let verdict = match study.zip(newest) {
+            Some((study, newest)) if !newest.is_stale() && newest.status_of(study).is_none() => {
+                Verdict::no_such_study(study)
+            }
+            _ => Verdict::unknown(trouble),
+        };
+        return View { member, verdict, studies, cluster: None };
+    };
     let (sites, history) = (
         sites::describe(&look.sites, look.progress.as_ref()),
         dashboard.history.lock().of(look.status.study.clone()),
@@ -75,8 +91,8 @@ pub fn of(dashboard: &Dashboard, Latest { look, trouble }: Latest) -> View {
         repeats: status.encoding.describe_repeats(),
         uploads: status.encoding.describe_uploads(),
     };
-    let studies = look.studies.iter().map(Summary::of).collect();
+    let time_spent = status.time_spent.to_string();
     let team_notes = status.team_status.iter().flat_map(|it| &it.notes).map(ToString::to_string).collect();
-    let cluster = Cluster { now, studies, status, round, nodes, sites, history, encoding, team_notes };
-    View { member, verdict, cluster: Some(cluster) }
+    let cluster = Cluster { now, status, round, nodes, sites, history, encoding, team_notes, time_spent };
+    View { member, verdict, studies, cluster: Some(cluster) }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use wardround_identity::{RENEWAL_NOTICE, Time};
-use wardround_protocol::{CannotValidate, RECENT_VERSIONS, Standing};
+use wardround_protocol::{CannotValidate, FailingSite, RECENT_VERSIONS, Standing};
 
 use super::Level::{Critical, Warning};
 use super::{Concern, Level, Scene, names, some};
@@ -31,7 +31,10 @@ impl Scene<'_> {
             self.inquests(),
             self.convictions(),
         ];
-        [stall].into_iter().chain(others).chain(self.memberships()).flatten().collect()
+        let all = [stall].into_iter().chain(self.failing_sites()).chain(others).chain(self.memberships());
+        let mut concerns = Vec::from_iter(all.flatten());
+        concerns.sort_by_key(|concern| concern.level);
+        concerns
     }
 
     fn no_majority(&self) -> Option<Concern> {
@@ -84,6 +87,13 @@ impl Scene<'_> {
             > 3 * Duration::from_millis(round.time_box_ms) + self.look.timing.outage();
         let text = format!("Round {} has run for more than three times its time box.", round.round);
         concern(overdue, Warning, "StudyStalled", text)
+    }
+
+    fn failing_sites(&self) -> impl Iterator<Item = Option<Concern>> {
+        let lasting = self.look.status.failing_sites.iter().filter(|it| it.failure.is_lasting());
+        FailingSite::describe_all(lasting)
+            .into_iter()
+            .map(|text| concern(true, Warning, "SiteFailing", text + "."))
     }
 
     fn aborts(&self) -> Option<Concern> {

@@ -50,6 +50,11 @@ pub struct Scene<'a> {
 }
 
 impl Verdict {
+    pub fn no_such_study(name: &str) -> Self {
+        let doing = format!("No study called “{name}” has been started. Check the address.");
+        Self { level: Level::Warning, title: "No such study", doing, concerns: Vec::new() }
+    }
+
     pub fn unknown(trouble: Option<String>) -> Self {
         let (level, title, doing) = match trouble {
             Some(trouble) => (Level::Critical, "No answer", format!("Cannot read the cluster: {trouble}.")),
@@ -62,7 +67,7 @@ impl Verdict {
 impl Scene<'_> {
     pub fn verdict(&self, trouble: Option<String>) -> Verdict {
         let (age, status) = (self.look.taken.elapsed(), &self.look.status);
-        if age > self.look.timing.outage() {
+        if self.look.is_stale() {
             let why = trouble.unwrap_or_else(|| "no node answers".into());
             return Verdict::unknown(Some(format!("{why}. What follows is {} s old", age.as_secs())));
         }
@@ -71,6 +76,7 @@ impl Scene<'_> {
             Some(Level::Critical) => (Level::Critical, "Stalled"),
             Some(_) => (Level::Warning, "Needs attention"),
             None if status.study.is_none() => (Level::Neutral, "No study"),
+            None if self.history.was_stopped(status) => (Level::Neutral, "Stopped"),
             None if status.finished => (Level::Neutral, "Finished"),
             None if status.paused && self.look.progress.is_none() => (Level::Neutral, "Paused"),
             None => (Level::Healthy, "Healthy"),
@@ -82,18 +88,31 @@ impl Scene<'_> {
         let status = &self.look.status;
         let missing = status.coverage.as_ref().and_then(|coverage| coverage.describe_never_counted());
         let missing = missing.map(|text| format!(" {text}")).unwrap_or_default();
+        let best = status.best.as_ref().map(|best| format!(" The best is {best}.")).unwrap_or_default();
         match &self.look.progress {
             _ if status.study.is_none() => "Start one with `wardround study start`.".into(),
             _ if let Some(version) = status.target_reached_by.filter(|_| status.finished) => {
-                format!("The study has ended. Version {version} is the one that reached its target.{missing}")
+                format!(
+                    "The study has ended. Version {version} is the one that reached its target.{best}{missing}"
+                )
             }
-            _ if status.finished => format!("The study ended with version {}.{missing}", status.version),
+            _ if self.history.was_stopped(status) => {
+                format!(
+                    "An operator stopped the study at version {} of {}.{best}{missing}",
+                    status.version, status.rounds
+                )
+            }
+            _ if status.finished => {
+                format!("The study ended with version {}.{best}{missing}", status.version)
+            }
             _ if !status.in_touch => "Waiting for a majority of the replicas.".into(),
             Some(round) => self.round_waits_for(round),
             None if status.retry_blocked => "Waiting until a retry would expose no site.".into(),
             None if status.spoiled_wait().is_some() => "Waiting for an operator.".into(),
             None if let Some(wait) = status.target_wait() => format!("Waiting, because {wait}."),
-            None if status.paused => "Waiting for `wardround study resume`.".into(),
+            None if status.paused => {
+                format!("Paused at version {}. Waiting for `wardround study resume`.", status.version)
+            }
             None if status.room_wait.is_some() => "Waiting for room on the disks.".into(),
             None if status.weights_wait().is_some() => "Waiting for sites that balance the heaviest.".into(),
             None if let Some(wait) = status.team_wait() => wait,

@@ -90,7 +90,15 @@ fn each_site_has_the_state_that_its_part_in_the_round_gives_it() {
 #[test]
 fn each_trouble_raises_its_own_concern_which_the_runbook_explains() {
     type Trouble = (fn(&mut Look), &'static str, Level);
-    let troubles: [Trouble; 13] = [
+    let troubles: [Trouble; 14] = [
+        (
+            |look| {
+                look.status.failing_sites =
+                    from_value(json!([{"site": "f", "when": "start", "cause": "gpu"}])).unwrap()
+            },
+            "SiteFailing",
+            Level::Warning,
+        ),
         (
             |look| {
                 let (cause, detail) = (wardround_protocol::SicknessCause::Disk, String::new());
