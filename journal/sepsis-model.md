@@ -59,6 +59,7 @@ to 450 on 32 cores), so the times say little.
 | Run | wardround | Plain replay | Updates counted | Clipped | Aborts and repeats |
 |---|---|---|---|---|---|
 | First | 0.8449 | 0.8447 | 5,359 of 6,543 invited | 0 | 0 |
+| Second | 0.8456 | Not run | 5,335 of 6,544 invited | 0 | 0 |
 
 A killed site now takes its team out, so fewer updates count. The replay of the same sites scores the same, so neither the masks nor the clip cost anything. The wide network was not run again.
 
