@@ -7,6 +7,7 @@ use wardround_site::studies::{Host, Recipe, Started};
 use wardround_trainer::{ChildTrainer, Timeouts};
 
 use crate::confinement::Plan;
+use crate::packages;
 
 /// The machine that the agent runs on.
 pub struct ThisMachine;
@@ -15,12 +16,14 @@ impl Host for ThisMachine {
     type Trainer = ChildTrainer;
     type Link = Node;
 
-    fn check(&self, recipe: &Recipe) -> Result<()> {
-        plan(recipe)?.command(&recipe.command).map(drop)
+    async fn check(&self, recipe: &Recipe) -> Result<()> {
+        let plan = Plan::for_recipe(recipe)?;
+        packages::check(recipe, &plan).await?;
+        plan.command(&recipe.command).map(drop)
     }
 
     fn start(&self, recipe: &Recipe) -> Result<Started<ChildTrainer>> {
-        let plan = plan(recipe)?;
+        let plan = Plan::for_recipe(recipe)?;
         match plan.confinement.method {
             Some(_) => info!("{plan}"),
             None => warn!("{plan}"),
@@ -40,8 +43,4 @@ impl Host for ThisMachine {
     fn link(&self, node: Node) -> Node {
         node
     }
-}
-
-fn plan(recipe: &Recipe) -> Result<Plan> {
-    Plan::new(&recipe.rules, &recipe.kit, Some(&recipe.state), &recipe.command)
 }

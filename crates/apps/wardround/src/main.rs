@@ -9,6 +9,7 @@ mod commands;
 mod confined_trainer;
 mod confinement;
 mod model_file;
+mod packages;
 mod plain_words;
 mod pretrained;
 mod session;

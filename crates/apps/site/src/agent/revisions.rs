@@ -1,5 +1,6 @@
 //! Follows a study's revisions. The state machine takes any charter of its study that the root has signed, so this keeps
 //! from it those that the hospital has not approved, and those before the latest under which the site has worked.
+//! It also stops the agent before a round whose charter names another trainer than the one that runs.
 
 use std::io::{self, ErrorKind};
 use std::time::Duration;
@@ -27,17 +28,24 @@ pub(super) struct Revisions {
     latest: Option<(u32, Digest)>,
     /// Whether the site may work under the charter in force.
     may_work: bool,
+    /// The charter whose signed code the trainer is, if it is not the hospital's own.
+    trainer_of: Option<Charter>,
 }
 
 impl Revisions {
-    pub fn open(approval: Approval, root: PublicKey, disk: Disk) -> io::Result<Self> {
+    pub fn open(
+        approval: Approval,
+        root: PublicKey,
+        disk: Disk,
+        trainer_of: Option<Charter>,
+    ) -> io::Result<Self> {
         let latest = match disk.read(FILE) {
             Err(error) if error.kind() == ErrorKind::NotFound => None,
             bytes => Some(serde_json::from_slice(&bytes?).map_err(|_| {
                 io::Error::other(format!("{} is damaged; delete it", disk.path().join(FILE).display()))
             })?),
         };
-        Ok(Self { approval, root, disk, charters: None, latest, may_work: false })
+        Ok(Self { approval, root, disk, charters: None, latest, may_work: false, trainer_of })
     }
 
     pub fn mark(&self) -> Option<CharterMark> {
@@ -83,14 +91,14 @@ impl Revisions {
         let is_signed = |it: &Signed<Charter>| it.body.digest() == study && it.verify(&self.root).is_ok();
         let told = news.charters_of(study).filter(|it| it.history.iter().chain(&it.proposed).all(is_signed));
         // The state machine deals with a forged charter, and with another study's.
-        let invited_under = news.events.iter().find_map(|event| match event {
+        let invited_under = news.events.iter().filter_map(|event| match event {
             SiteEvent::Invited(it) if it.charter.body.revision.is_some() => {
                 Some(&it.charter).filter(|it| is_signed(it))
             }
             SiteEvent::Invited(it) => Some(&it.charter).filter(|it| it.body.digest() == study),
             _ => None,
         });
-        let invited_under = invited_under.map(|it| it.body.clone());
+        let invited_under = Vec::from_iter(invited_under.map(|it| it.body.clone()));
         if told.is_some() || self.sits_out() {
             let approval = self.approval.clone();
             self.approval.terms =
@@ -103,12 +111,25 @@ impl Revisions {
                 self.tell_the_hospital();
             }
         }
-        match invited_under {
-            Some(charter) if self.allows(&charter) => self.note_invited_under(&charter).await?,
-            Some(_) => news.events.clear(),
-            None => {}
+        for charter in invited_under {
+            if !self.allows(&charter) {
+                news.events.clear();
+                break;
+            }
+            self.check_trainer(&charter)?;
+            self.note_invited_under(&charter).await?;
         }
-        Ok(())
+        // A trainer that was started for the proposed revision must stay, since only a ready one lets the site consent.
+        let proposed = self.charters.as_ref().and_then(|it| it.proposed.as_ref()).map(|it| &it.body);
+        let is_ahead = proposed.is_some_and(|it| self.is_approved(it) && self.check_trainer(it).is_ok());
+        self.charter().filter(|_| !is_ahead).map_or(Ok(()), |charter| self.check_trainer(charter))
+    }
+
+    fn check_trainer(&self, charter: &Charter) -> Result<(), Stopped> {
+        match Charter::have_one_trainer(Some(charter), self.trainer_of.as_ref()) {
+            true => Ok(()),
+            false => Err(Stopped::OtherTrainer(Some(charter.clone().into()))),
+        }
     }
 
     fn allows(&self, charter: &Charter) -> bool {

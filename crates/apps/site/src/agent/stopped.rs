@@ -5,8 +5,8 @@ use std::path::PathBuf;
 
 use wardround_client::failover::ShutOut;
 use wardround_identity::{Digest, KitError, Name, Role};
-use wardround_protocol::Refusal;
 use wardround_protocol::release::UnknownFormat;
+use wardround_protocol::{Charter, Refusal};
 use wardround_trainer::Failure;
 
 use crate::budget::BudgetError;
@@ -38,6 +38,9 @@ pub enum Stopped {
     ApprovalUnreadable(KitError),
     #[error("the agent was asked to stop between two rounds")]
     BetweenRounds,
+    /// It has the charter in force, if that is known.
+    #[error("the study goes on under a charter with another trainer")]
+    OtherTrainer(Option<Box<Charter>>),
     #[error(transparent)]
     Budget(#[from] BudgetError),
     #[error(transparent)]
@@ -79,6 +82,7 @@ impl Stopped {
             Self::NotASite(_)
             | Self::NoNodes
             | Self::BetweenRounds
+            | Self::OtherTrainer(_)
             | Self::ApprovalUnreadable(_)
             | Self::Disk(_)
             | Self::ForeignState(_)

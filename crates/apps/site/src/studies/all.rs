@@ -15,7 +15,7 @@ use tracing::{Instrument, debug, error, error_span, info, warn};
 use wardround_client::failover::{Link, Nodes, ShutOut, upkeep};
 use wardround_client::{Client, Error, Node};
 use wardround_identity::{Approval, Approvals, Kit, Name};
-use wardround_protocol::{Refusal, Status};
+use wardround_protocol::{Refusal, StartFailure, Status};
 
 use super::host::Host;
 use super::listed_folders::{self, StateFolder};
@@ -34,6 +34,8 @@ const LONGEST_ANSWER: Duration = Duration::from_secs(5);
 const LONGEST_WIND_UP: Duration = Duration::from_secs(30);
 /// The first and the longest pause before it tries a failed study again. The pause ends early if the hospital acts.
 const PAUSES_AFTER_FAILURE: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(600)];
+/// The agent cannot see that the hospital has installed a package, mounted its records or fetched the code again.
+const LONGEST_PAUSE_FOR_CODE: Duration = Duration::from_secs(20);
 
 struct All<H> {
     hospital: Arc<Hospital<H>>,
@@ -290,6 +292,11 @@ impl<H: Host> All<H> {
             self.hospital.failures.clear(&study);
             return info!(%study, "the approval was withdrawn or replaced, so the work under it has stopped");
         }
+        let may_be_mended = matches!(
+            error.downcast_ref(),
+            Some(StartFailure::MissingPackage | StartFailure::File | StartFailure::ChangedCode)
+        );
+        let longest = if may_be_mended { LONGEST_PAUSE_FOR_CODE } else { longest };
         let pause = match self.resting.get(&study) {
             Some(Rest::Failed { pause, .. }) if began.elapsed() < longest => longest.min(2 * *pause),
             _ => first,
@@ -299,6 +306,13 @@ impl<H: Host> All<H> {
         let setting = self.setting(&approval);
         self.resting.insert(study, Rest::Failed { until: Instant::now() + pause, pause, setting });
     }
+}
+
+/// There are none if the cluster does not answer.
+pub async fn finished_studies(options: &Options) -> Vec<Name> {
+    let Ok(client) = client(options) else { return Vec::new() };
+    let studies = client.with_timeout(Duration::ZERO).studies().await.unwrap_or_default();
+    studies.into_iter().filter(|it| it.finished).filter_map(|it| it.study).collect()
 }
 
 fn client(options: &Options) -> Result<Client> {

@@ -15,12 +15,15 @@ pub enum Assignment {
 }
 
 impl Assignment {
-    /// `state` may be left out by a caller that starts no agent.
-    pub fn of(kit: &Path, name: Option<&Name>, state: Option<&Path>) -> Result<Self> {
+    /// `state` may be left out by a caller that starts no agent. A study that is known to have `finished` is not meant,
+    /// if just one other is approved.
+    pub fn of(kit: &Path, name: Option<&Name>, state: Option<&Path>, finished: &[Name]) -> Result<Self> {
         let approvals = Approvals::in_kit(kit);
         let Some(name) = name else {
             let served = state.map(|state| study_served_by(state, &approvals)).transpose()?.flatten();
-            let approval = approvals.choose(served.as_ref())?;
+            let others = Vec::from_iter(approvals.studies()?.into_iter().filter(|it| !finished.contains(it)));
+            let approval =
+                approvals.choose(served.as_ref().or(others.first().filter(|_| others.len() == 1)))?;
             state.map(|state| check_no_other_study_was_meant(state, &approval)).transpose()?;
             return Ok(Self::Study(approval));
         };

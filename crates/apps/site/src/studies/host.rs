@@ -14,8 +14,8 @@ pub trait Host: Send + Sync + 'static {
     type Trainer: Trainer;
     type Link: Link;
 
-    /// Fails if this trainer could not be started.
-    fn check(&self, recipe: &Recipe) -> Result<()>;
+    /// Fails if this trainer could not be started. Any signed code must have been unpacked.
+    fn check(&self, recipe: &Recipe) -> impl Future<Output = Result<()>> + Send;
 
     fn start(&self, recipe: &Recipe) -> Result<Started<Self::Trainer>>;
 

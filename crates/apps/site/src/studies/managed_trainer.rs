@@ -24,6 +24,7 @@ use super::host::{Host, Started};
 use super::listed_folders::{self, Seen, StateFolder};
 use super::recipe::Recipe;
 use super::seats::{Claim, Seats};
+use super::signed_code::SignedCode;
 
 /// How often an agent looks at the kit's list of state folders.
 pub const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -56,6 +57,8 @@ struct Shared<H: Host> {
     /// A task holds the lock.
     process: Mutex<Option<H::Trainer>>,
     state: watch::Sender<State>,
+    /// Set if a task has found that the signed code is not as it was unpacked. That ends the work.
+    changed_code: watch::Sender<Option<anyhow::Error>>,
 }
 
 #[derive(Default)]
@@ -95,12 +98,29 @@ impl<H: Host> ManagedTrainer<H> {
         reporting: Reporting,
     ) -> (Self, impl Future<Output = Result<Infallible>>) {
         let state = watch::Sender::default();
-        let shared = Arc::new(Shared { reporting, host, recipe, seats, process: Mutex::new(None), state });
-        (Self { shared: shared.clone(), pause: Duration::ZERO }, async move { shared.manage().await })
+        let shared = Arc::new(Shared {
+            reporting,
+            host,
+            recipe,
+            seats,
+            process: Mutex::new(None),
+            state,
+            changed_code: watch::Sender::new(None),
+        });
+        (Self { shared: shared.clone(), pause: Duration::ZERO }, async move {
+            tokio::select! {
+                failed = shared.manage() => failed,
+                changed = shared.until_code_has_changed() => Err(changed),
+            }
+        })
     }
 
     pub fn handle(&self) -> Self {
         Self { shared: self.shared.clone(), pause: Duration::ZERO }
+    }
+
+    pub fn has_ever_started(&self) -> bool {
+        self.shared.state.borrow().samples.is_some()
     }
 
     /// Waits for a process that has asked for a task, or for its failure to start. It does not wait for one that is busy.
@@ -162,6 +182,13 @@ impl<H: Host> Trainer for ManagedTrainer<H> {
             let given_models = self.shared.reporting.given_models.clone();
             blocking(move || given_models.note()).await;
         }
+        let shared = self.shared.clone();
+        if self.shared.recipe.code.is_some()
+            && let Err(changed) = blocking(move || shared.check_code()).await
+        {
+            self.shared.changed_code.send_replace(Some(changed));
+            return pending().await;
+        }
         let has_noise = task.privacy.is_some();
         self.shared.state.send_modify(|now| (now.has_noise, now.has_had_a_task) = (has_noise, true));
         self.shared.process.lock().await.as_mut().ok_or_else(stopped)?.train(task).await
@@ -186,6 +213,15 @@ impl<H: Host> Shared<H> {
         self.state.send_modify(|now| now.start_failure = shown.or(now.start_failure));
         let cause = self.state.borrow().start_failure.filter(|_| given_models.has_had_none());
         failures.note(study, cause.unwrap_or(StartFailure::TrainerFailed));
+    }
+
+    fn check_code(&self) -> Result<()> {
+        self.recipe.code.as_ref().map_or(Ok(()), SignedCode::check_unchanged)
+    }
+
+    async fn until_code_has_changed(&self) -> anyhow::Error {
+        _ = self.changed_code.subscribe().wait_for(Option::is_some).await;
+        self.changed_code.send_replace(None).expect("only this takes it")
     }
 
     async fn manage(&self) -> Result<Infallible> {
@@ -240,6 +276,7 @@ impl<H: Host> Shared<H> {
     }
 
     fn spawn(&self, process: &mut Option<H::Trainer>) -> Result<Cover> {
+        self.check_code()?;
         let seen = Seen::now(&self.recipe.kit)?;
         let lines = listed_folders::in_kit(&self.recipe.kit)?.len();
         let Started { trainer, hidden } = self.host.start(&self.recipe)?;

@@ -2,7 +2,8 @@
 //!
 //! [`Studies`] runs an [`Agent`](crate::Agent) for each study. `one` does that for a single study, `series` for the runs of a
 //! series in turn, and `all` for every approved study side by side. `recipe` chooses a study's trainer, and
-//! `managed_trainer` starts and stops it. `place` finds a study's state folder, and `listed_folders` is the kit's record
+//! `managed_trainer` starts and stops it. `signed_code` has what a trainer needs if the charter names it.
+//! `place` finds a study's state folder, and `listed_folders` is the kit's record
 //! of those. `failures` tells the coordinator why a study cannot start. Processes and connections come from a [`Host`], so
 //! that a simulator can supply its own.
 
@@ -21,13 +22,15 @@ mod place;
 mod recipe;
 mod seats;
 mod series;
+mod signed_code;
 mod spent_by_the_log;
+mod variables;
 
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
-use wardround_identity::{Approvals, Name};
+use wardround_identity::{Approvals, Name, NoApproval};
 use wardround_protocol::StartFailure;
 
 pub use self::assignment::Assignment;
@@ -37,7 +40,9 @@ pub use self::left::erase_secrets as erase_secrets_of_left_studies;
 pub use self::one::Options;
 use self::one::{Hospital, Work};
 pub use self::place::{folder_for, folders_under};
-pub use self::recipe::{Recipe, Variables, naming};
+pub use self::recipe::{Given, Recipe};
+pub use self::signed_code::{FOLDER as CODE_FOLDER, SignedCode};
+pub use self::variables::{Variables, naming};
 
 /// A hospital's agent.
 pub struct Studies<H>(Arc<Hospital<H>>);
@@ -78,7 +83,13 @@ impl<H: Host> Studies<H> {
             self.0.failures.note_end(study, &outcome);
             outcome
         };
-        match Assignment::of(kit, name, Some(state))? {
+        let assignment = match Assignment::of(kit, name, Some(state), &[]) {
+            Err(error) if matches!(error.downcast_ref(), Some(NoApproval::Several(_))) => {
+                Assignment::of(kit, name, Some(state), &all::finished_studies(&self.0.options).await)
+            }
+            assignment => assignment,
+        };
+        match assignment? {
             Assignment::Study(approval) => {
                 work_for(&approval.study, None, &place::folder_of_single(state, &approval)?).await
             }

@@ -15,6 +15,7 @@ use tracing::{info, warn};
 use wardround_disk::Disk;
 use wardround_identity::{Approval, Approvals, Kit, Name, Role};
 use wardround_net::blocking;
+use wardround_protocol::Charter;
 
 use super::failures::Failures;
 use super::given_models::GivenModels;
@@ -24,9 +25,10 @@ use super::managed_trainer::{LOOK_EVERY, ManagedTrainer, Reporting};
 use super::recipe::{Given, Recipe};
 use super::seats::Seats;
 use super::spent_by_the_log::charge_forgotten_uploads;
-use super::{interim, left, place};
+use super::{interim, left, place, signed_code};
 use crate::activity::Activity;
 use crate::agent::{Agent, Stopped, check_state_owner, is_state_folder};
+use crate::approved_code::ApprovedCode;
 use crate::budget::Budget;
 use crate::policy::Policy;
 use crate::vitals::Vitals;
@@ -38,7 +40,7 @@ const WAIT_FOR_IDLE_TRAINERS: Duration = Duration::from_secs(1);
 pub struct Options {
     pub kit: PathBuf,
     pub state: PathBuf,
-    /// The trainer's command. It may be empty if the policy names one.
+    /// The trainer's command. It may be empty if the policy or the charter names one.
     pub command: Vec<OsString>,
     pub longest_poll: Duration,
     pub vitals: Arc<Vitals>,
@@ -52,6 +54,7 @@ pub struct Hospital<H> {
 }
 
 /// One study to work for.
+#[derive(Clone)]
 pub struct Work {
     pub study: Name,
     /// The series that the agent was started for, if any.
@@ -64,6 +67,8 @@ pub struct Work {
 /// What stays the same if the study's state moves to another folder. Its paths have no symbolic links.
 struct Claimed {
     approval: Approval,
+    /// The charter whose signed code the trainer is, if any.
+    charter: Option<Charter>,
     series: Option<Name>,
     policy: Policy,
     state: PathBuf,
@@ -82,7 +87,32 @@ impl<H: Host> Hospital<H> {
     }
 
     /// Returns when the study ends, or when the site cannot go on in it.
-    pub async fn work_for(&self, Work { study, series, folder, seats }: Work) -> Result<()> {
+    pub async fn work_for(&self, work: Work) -> Result<()> {
+        let mut in_force = None;
+        loop {
+            in_force = match self.work_with_one_trainer(work.clone(), in_force).await {
+                Err(error) => match error.downcast_ref() {
+                    Some(Stopped::OtherTrainer(charter)) => charter.as_deref().cloned(),
+                    _ => return Err(error),
+                },
+                ended => return ended,
+            };
+            info!("starting the trainer anew, since the study's code has changed");
+            // The tasks of the agent that has ended may still hold its folder.
+            let folders = [work.folder.clone(), interim::folder(&self.options.kit, &work.study)];
+            blocking(move || {
+                folders.iter().filter(|it| it.is_dir()).try_for_each(|it| left::open_when_free(it).map(drop))
+            })
+            .await?;
+        }
+    }
+
+    /// The trainer is that of the charter `in_force` if that is known, and otherwise that of the one approved last.
+    async fn work_with_one_trainer(
+        &self,
+        Work { study, series, folder, seats }: Work,
+        in_force: Option<Charter>,
+    ) -> Result<()> {
         let Options { kit, state, command, vitals, .. } = &self.options;
         let policy = Policy::in_kit(kit)?;
         // This comes before the kit lists the folder, or `report` would give its receipts to this study.
@@ -97,24 +127,56 @@ impl<H: Host> Hospital<H> {
         // The agent follows no symbolic link from here on, since the trainer could point it elsewhere.
         let (kit, state) = (kit.canonicalize()?, state.canonicalize()?);
         let approval = Approvals::in_kit(&kit).choose(Some(&study))?;
-        let given = Given { site: &self.site, command, state: &state, serves_all: seats.is_some() };
-        let recipe = Recipe::choose(&approval, &policy, given)?;
+        let charter = match in_force {
+            Some(charter) => Some(charter).filter(|it| it.trainer.is_some()),
+            None => ApprovedCode::in_kit(&kit).charter_of(&approval)?,
+        };
+        let folder = folder.canonicalize()?;
+        let given =
+            Given { site: &self.site, command, state: &state, folder: &folder, serves_all: seats.is_some() };
+        let recipe = Recipe::choose(&approval, charter.as_ref(), &policy, given)?;
         // A folder that has been listed stays hidden for good.
-        self.host.check(&recipe)?;
-        let own = StateFolder::new(study.clone(), folder.canonicalize()?)?;
+        if recipe.code.is_none() {
+            self.host.check(&recipe).await?;
+        }
+        let own = StateFolder::new(study.clone(), folder)?;
         let begins_in_kit = claim(&kit, &own).await?;
         let _only_agent = listed_folders::become_the_agent_for(&approval)?;
+        let code = recipe.code.clone();
+        if let Some(code) = code.clone() {
+            blocking(move || code.unpack()).await?;
+            self.host.check(&recipe).await?;
+        }
 
         let vitals = if seats.is_some() { vitals.of_study(&study) } else { vitals.clone() };
         let given_models = GivenModels::new(&approval, &recipe, &own.folder);
         let reporting = Reporting { study: study.clone(), failures: self.failures.clone(), given_models };
-        let claimed = Claimed { approval: approval.clone(), series, policy, state, own, vitals };
+        let claimed = Claimed {
+            approval: approval.clone(),
+            charter: charter.clone(),
+            series,
+            policy,
+            state,
+            own,
+            vitals,
+        };
         let (trainer, manage) =
             ManagedTrainer::new(self.host.clone(), recipe, seats.unwrap_or(Seats::new(None)), reporting);
-        tokio::select! {
-            ended = self.run_in_either_folder(&claimed, trainer, begins_in_kit) => return ended,
-            failed = manage => return failed.map(drop),
-            () = left::withdrawal_of(approval) => {}
+        let watched = trainer.handle();
+        let mended =
+            signed_code::until_mended(approval.clone(), charter, move || !watched.has_ever_started());
+        let ended = tokio::select! {
+            ended = self.run_in_either_folder(&claimed, trainer, begins_in_kit) => Some(ended),
+            failed = manage => Some(failed.map(drop)),
+            () = mended => Some(Err(Stopped::OtherTrainer(None).into())),
+            () = left::withdrawal_of(approval) => None,
+        };
+        if let Some(code) = code {
+            // What stays is replaced at the next start.
+            _ = blocking(move || code.remove()).await;
+        }
+        if let Some(ended) = ended {
+            return ended;
         }
         let folders = [claimed.own.folder, interim::folder(&kit, &study)];
         blocking(move || folders.iter().filter(|it| it.is_dir()).for_each(|it| left::erase_secrets_in(it)))
@@ -157,7 +219,7 @@ impl<H: Host> Hospital<H> {
 
     async fn run_agent(
         &self,
-        Claimed { approval, series, policy, state, vitals, .. }: &Claimed,
+        Claimed { approval, charter, series, policy, state, vitals, .. }: &Claimed,
         folder: &Path,
         trainer: ManagedTrainer<H>,
         stop: CancellationToken,
@@ -167,6 +229,7 @@ impl<H: Host> Hospital<H> {
         let agent = Agent::new(kit.clone(), approval.clone(), disk, trainer)
             .map_links(|node| activity.watch(self.host.link(node)))
             .with_policy(policy.clone())
+            .with_trainer_of(charter.clone())
             .only_in_series(series.clone())
             .with_record_of_models()
             .with_earlier_folders(place::earlier_folders(kit_dir.into(), kit, state.clone()))

@@ -6,8 +6,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use tracing::warn;
 use wardround_identity::{Approval, Approvals, Name};
-use wardround_protocol::StartFailure;
+use wardround_protocol::code::Code;
+use wardround_protocol::{Charter, StartFailure};
 
+use super::signed_code::{self, SignedCode};
+use super::variables::{Variables, naming};
+use crate::approved_code::ApprovedCode;
 use crate::policy::{Policy, StudyRules, TrainerRules};
 
 /// All that it takes to start a study's trainer.
@@ -20,29 +24,87 @@ pub struct Recipe {
     pub state: PathBuf,
     /// Whether it runs for as long as its study does, even while it has nothing to do.
     pub keeps_running: bool,
+    /// Set if the charter names the trainer.
+    pub code: Option<SignedCode>,
 }
-
-/// Further variables in a trainer's environment.
-pub type Variables = Vec<(&'static str, String)>;
 
 /// What an agent was told of its trainers when it was started.
 pub struct Given<'a> {
     pub site: &'a Name,
     pub command: &'a [OsString],
     pub state: &'a Path,
+    /// The study's own state folder.
+    pub folder: &'a Path,
     pub serves_all: bool,
 }
 
-/// Tells a trainer its site's name. A script may need that to load its records, before it asks for a task.
-pub fn naming(site: &Name) -> Variables {
-    vec![("WARDROUND_SITE", site.to_string())]
-}
-
 impl Recipe {
+    /// `signed` is the study's charter, if that names code. No other command is then run.
+    pub fn choose(
+        approval: &Approval,
+        signed: Option<&Charter>,
+        policy: &Policy,
+        given: Given,
+    ) -> Result<Self> {
+        let own = rules_for(approval, policy)?;
+        let mut recipe = match signed {
+            None => Self::for_own_command(approval, policy, own, &given)?,
+            Some(charter) => {
+                if own.is_some_and(|own| own.command.is_some())
+                    || !given.serves_all && !given.command.is_empty()
+                {
+                    warn!(
+                        "{} runs the code that its charter names, and not the hospital's own command",
+                        charter.name
+                    );
+                }
+                let code = ApprovedCode::in_kit(approval.kit()).code_of(charter)?;
+                Self::for_code(charter, code, policy, approval.kit(), &given)?
+            }
+        };
+        recipe.keeps_running = !given.serves_all || own.is_some_and(|own| own.keep_running);
+        recipe
+            .variables
+            .extend((!recipe.keeps_running).then(|| ("WARDROUND_STOPS_BETWEEN_ROUNDS", "1".into())));
+        Ok(recipe)
+    }
+
+    /// The trainer that this charter names, with its `code`.
+    pub fn for_code(
+        charter: &Charter,
+        code: Code,
+        policy: &Policy,
+        kit: &Path,
+        given: &Given,
+    ) -> Result<Self> {
+        let terms = charter.trainer.as_ref().context("the charter names no code")?;
+        let series = charter.series.as_ref().map(|series| &series.name);
+        let own = [Some(&charter.name), series].into_iter().find_map(|name| policy.studies.get(name?));
+        let (rules, mut variables) = signed_code::surroundings(charter, policy, own)?;
+        let folder = given.folder.join(signed_code::FOLDER);
+        variables.extend(naming(given.site));
+        variables
+            .extend([("WARDROUND_STUDY", charter.name.to_string()), ("PWD", folder.display().to_string())]);
+        Ok(Self {
+            command: terms.command.iter().map(OsString::from).collect(),
+            variables,
+            rules,
+            kit: kit.into(),
+            state: given.state.into(),
+            keeps_running: true,
+            code: Some(SignedCode { code, packages: terms.packages.clone(), folder }),
+        })
+    }
+
     /// The most specific command counts. That is the command line's if it is for this study alone, then the policy's for
     /// this study or its series, and then the command line's for all studies.
-    pub fn choose(approval: &Approval, policy: &Policy, given: Given) -> Result<Self> {
-        let (study, own) = (&approval.study, rules_for(approval, policy)?);
+    fn for_own_command(
+        approval: &Approval,
+        policy: &Policy,
+        own: Option<&StudyRules>,
+        given: &Given,
+    ) -> Result<Self> {
+        let study = &approval.study;
         let in_policy =
             own.and_then(|own| own.command.as_ref()).map(|words| words.iter().map(OsString::from).collect());
         let on_command_line = Some(given.command.to_vec()).filter(|words| !words.is_empty());
@@ -58,19 +120,18 @@ impl Recipe {
             )
         });
         let command = command.context(StartFailure::NoTrainer)?;
-        let keeps_running = !given.serves_all || own.is_some_and(|own| own.keep_running);
         let mut variables = naming(given.site);
         variables.push(("WARDROUND_STUDY", study.to_string()));
-        variables.extend((!keeps_running).then(|| ("WARDROUND_STOPS_BETWEEN_ROUNDS", "1".into())));
+        let mut rules = policy.trainer.clone();
+        rules.network = own.and_then(|own| own.network).or(rules.network);
         let (kit, state) = (approval.kit().into(), given.state.into());
-        Ok(Self { command, variables, rules: policy.trainer.clone(), kit, state, keeps_running })
+        Ok(Self { command, variables, rules, kit, state, keeps_running: true, code: None })
     }
-}
 
-impl Recipe {
     /// What makes two studies' trainers the same program, which may keep its files in the same place.
     pub(super) fn identity(&self) -> impl serde::Serialize {
-        Vec::from_iter(self.command.iter().map(|word| word.to_string_lossy().into_owned()))
+        let code = self.code.iter().map(|signed| signed.code.digest().to_string());
+        Vec::from_iter(self.command.iter().map(|word| word.to_string_lossy().into_owned()).chain(code))
     }
 }
 

@@ -21,6 +21,9 @@ pub struct Args {
     kit: Option<PathBuf>,
     #[arg(long, requires = "kit")]
     hide: Vec<PathBuf>,
+    /// Start in this folder of signed code, which stays readable although it is hidden
+    #[arg(long)]
+    code: Option<PathBuf>,
     #[arg(long)]
     no_network: bool,
     #[arg(long)]
@@ -35,7 +38,7 @@ pub struct Args {
 
 /// Call it before any thread starts.
 pub fn run(
-    Args { namespace, landlock, kit, hide, no_network, no_local_services, watchdog, command }: Args,
+    Args { namespace, landlock, kit, hide, code, no_network, no_local_services, watchdog, command }: Args,
 ) -> Result<()> {
     if watchdog {
         return Ok(Watchdog::keep_watch()?);
@@ -43,7 +46,8 @@ pub fn run(
     let method = namespace.then_some(Method::Namespace).or(landlock.then_some(Method::Landlock));
     Confinement {
         method,
-        hidden: kit.map_or(Ok(Vec::new()), |kit| folders_to_hide(&kit, &hide))?,
+        hidden: kit.map_or(Ok(Vec::new()), |kit| folders_to_hide(&kit, &hide, code.as_deref()))?,
+        code,
         denies_network: no_network,
         denies_local_services: no_local_services,
     }

@@ -23,8 +23,10 @@ impl Charter {
         self.trainer.as_ref().map(|trainer| trainer.code)
     }
 
-    /// Whether a trainer that was started for the `other` charter may work under this one.
-    pub fn has_trainer_of(&self, other: &Self) -> bool {
-        self.trainer == other.trainer && (self.trainer.is_none() || self.data == other.data)
+    /// Whether a trainer that was started for one of these charters may work under the other. `None` stands for any charter
+    /// that names no code.
+    pub fn have_one_trainer(one: Option<&Self>, other: Option<&Self>) -> bool {
+        let [one, other] = [one, other].map(|it| Some((it?.trainer.as_ref()?, &it?.data)));
+        one == other
     }
 }

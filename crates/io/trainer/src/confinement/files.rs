@@ -33,8 +33,13 @@ pub fn allow_all(denies_local_services: bool) -> io::Result<()> {
     restrict(rules, [("/".into(), AccessFs::Refer.into())], denies_local_services).map_err(io::Error::other)
 }
 
-/// Allows everything that lies beside a hidden folder, or beside a folder above one. File names stay visible.
-pub fn allow_all_but(hidden: &[&Path], denies_local_services: bool) -> io::Result<()> {
+/// Allows everything that lies beside a hidden folder, or beside a folder above one. File names stay visible, and
+/// the files in `readable` can be read.
+pub fn allow_all_but(
+    hidden: &[&Path],
+    readable: Option<&Path>,
+    denies_local_services: bool,
+) -> io::Result<()> {
     let all = AccessFs::from_all(ABI::V3) & !AccessFs::ReadDir;
     let rules =
         handling(all).map_err(|_| io::Error::other("the kernel has no Landlock of version 2 or later"))?;
@@ -46,7 +51,9 @@ pub fn allow_all_but(hidden: &[&Path], denies_local_services: bool) -> io::Resul
         .filter(|entry| entry.file_type().is_ok_and(|kind| !kind.is_symlink()))
         .map(|entry| entry.path())
         .filter(|path| !on_the_way.contains(path.as_path()));
-    restrict(rules, allowed.map(|path| (path, all)), denies_local_services).map_err(io::Error::other)
+    let readable = readable.map(|path| (path.into(), AccessFs::ReadFile | AccessFs::Execute));
+    restrict(rules, allowed.map(|path| (path, all)).chain(readable), denies_local_services)
+        .map_err(io::Error::other)
 }
 
 /// Fails before version 2 (Linux 5.19), under which no trainer could move a file from one folder to another.

@@ -23,6 +23,9 @@ pub struct Confinement {
     pub method: Option<Method>,
     /// Folders that the trainer may neither read nor change. Each is an absolute path without symbolic links.
     pub hidden: Vec<PathBuf>,
+    /// The folder of signed code, in which the trainer starts. It must be hidden or lie in a hidden folder. The trainer can
+    /// read it all the same, and cannot change it.
+    pub code: Option<PathBuf>,
     pub denies_network: bool,
     /// Keeps the trainer from the Unix sockets of other programs. It has no effect without a `method`.
     pub denies_local_services: bool,
@@ -50,12 +53,12 @@ impl Confinement {
         let hidden: Vec<_> = self.hidden.iter().filter(is_outermost).map(PathBuf::as_path).collect();
         match self.method {
             Some(Method::Namespace) => {
-                namespace::cover(&hidden)?;
+                namespace::cover(&hidden, self.code.as_deref())?;
                 processes::continue_inside()?;
                 files::allow_all(self.denies_local_services)?;
             }
             Some(Method::Landlock) => {
-                files::allow_all_but(&hidden, self.denies_local_services)?;
+                files::allow_all_but(&hidden, self.code.as_deref(), self.denies_local_services)?;
                 terminal::leave()?;
                 system_calls::stay_in_process_group()?;
                 system_calls::leave_other_processes_alone()?;
@@ -70,6 +73,7 @@ impl Confinement {
             }
             None => {}
         }
+        self.code.iter().try_for_each(std::env::set_current_dir)?;
         if self.method.is_some() {
             give_up_privileges()?;
         }

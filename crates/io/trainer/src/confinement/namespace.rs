@@ -1,27 +1,48 @@
 //! Covers folders with empty ones, in a mount namespace that only the trainer is in.
 
 use std::collections::BTreeSet;
+use std::os::fd::AsRawFd;
 use std::path::Path;
 use std::{fs, io};
 
-use rustix::mount::{MountFlags, MountPropagationFlags, mount, mount_bind_recursive, mount_change};
+use rustix::fs::{StatVfsMountFlags, statvfs};
+use rustix::mount::{
+    MountFlags, MountPropagationFlags, mount, mount_bind, mount_bind_recursive, mount_change, mount_remount,
+};
 use rustix::process::{getegid, geteuid};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 
 use super::ssh_config::Included;
 
-pub fn cover(hidden: &[&Path]) -> io::Result<()> {
+/// The folder `readable` shows through its cover, and is read-only.
+pub fn cover(hidden: &[&Path], readable: Option<&Path>) -> io::Result<()> {
     let ssh_config = (!geteuid().is_root()).then(Included::find);
     enter_namespace()?;
     // Disks that the hospital mounts later still appear here, and the covers appear nowhere else.
     mount_change("/", MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC)?;
+    let readable = readable.map(|path| fs::File::open(path).map(|folder| (path, folder))).transpose()?;
     // What is put into the first hidden folder lies below its cover in the end.
     if let Some(&scratch) = hidden.first() {
         mount_empty(scratch, MountFlags::empty())?;
         pin_parents(hidden, scratch)?;
         ssh_config.into_iter().for_each(|included| included.cover_with_copies(scratch));
     }
-    hidden.iter().try_for_each(|folder| mount_empty(folder, MountFlags::RDONLY))
+    hidden.iter().try_for_each(|folder| match &readable {
+        Some((path, opened)) if path.starts_with(folder) => cover_all_but(folder, path, opened),
+        _ => mount_empty(folder, MountFlags::RDONLY),
+    })
+}
+
+/// `opened` is the folder at `path`, which its name no longer reaches once the cover is on.
+fn cover_all_but(folder: &Path, path: &Path, opened: &fs::File) -> io::Result<()> {
+    mount_empty(folder, MountFlags::empty())?;
+    fs::create_dir_all(path)?;
+    mount_remount(folder, MountFlags::BIND | MountFlags::RDONLY, "")?;
+    mount_bind(format!("/proc/self/fd/{}", opened.as_raw_fd()), path)?;
+    // In a user namespace, a mount must keep these flags of the disk that it comes from.
+    let locked = StatVfsMountFlags::NOSUID | StatVfsMountFlags::NODEV | StatVfsMountFlags::NOEXEC;
+    let locked = MountFlags::from_bits_truncate((statvfs(path)?.f_flag & locked).bits() as u32);
+    Ok(mount_remount(path, MountFlags::BIND | MountFlags::RDONLY | locked, "")?)
 }
 
 /// Makes a mount namespace for this process, and a namespace of process ids for its children. Root may do that directly.

@@ -7,9 +7,11 @@ use std::fs;
 use std::path::Path;
 
 use wardround_identity::Name;
+use wardround_site::approved_code::ApprovedCode;
 use wardround_site::policy::Policy;
+use wardround_site::studies::CODE_FOLDER;
 
-use super::sites::UNCONFINED;
+use super::policy;
 
 const IN_EVERY_KIT: &[&str] = &["certificate.pem", "cluster.toml", "identity.key", "root.pub"];
 const IN_THE_ROOTS_FOLDER: &[&str] = &["cluster.toml", "root.key", "root.pub"];
@@ -66,11 +68,13 @@ pub fn is_wardrounds(folder: &Path, studies: &[Name], name: &Path) -> bool {
         [_] => true,
         [_, .., file] if is_among(&[".unfinished-#", ".spare-#"], file) => true,
         [data, ..] if data.starts_with("replica-") => is_among(&IN_A_DATA_FOLDER, &parts[1..].join("/")),
+        [_, ApprovedCode::FOLDER, file] => is_among(&["#.json", "#.tar", "last.json"], file),
+        [_, CODE_FOLDER, ..] | ["studies", _, _, CODE_FOLDER, ..] => true,
         ["studies", _, file] => is_among(&["charter.json", "site-#.log"], file),
         ["studies", _, state, file] | [state, file] if state.starts_with("state-") => {
             is_among(&IN_A_STATE_FOLDER, file)
         }
-        [_, Policy::FILE] => fs::read_to_string(folder.join(name)).is_ok_and(|text| text == UNCONFINED),
+        [_, Policy::FILE] => fs::read_to_string(folder.join(name)).is_ok_and(|text| policy::is_own(&text)),
         ["root", file] => is_among(IN_THE_ROOTS_FOLDER, file) || is_among(IN_A_NODES_KIT, file),
         [kit, file] if kit.starts_with("site-") && is_among(IN_A_SITES_KIT, file) => true,
         [kit, file] if kit.starts_with("node-") && is_among(IN_A_NODES_KIT, file) => true,

@@ -1,7 +1,7 @@
 //! The sites of a trial. Each is a real `wardround site` process, whose log says how its trainer is doing.
 
 use std::collections::VecDeque;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
@@ -17,11 +17,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use wardround_local::LocalAlliance;
 use wardround_protocol::Charter;
-use wardround_site::policy::{Demand, Policy, TrainerRules};
-use wardround_trainer::Method;
 use wardround_trainer::Watchdog;
-
-use crate::confinement::Plan;
 
 /// One agent for each of a study's sites. Dropping this kills them and their trainers.
 pub struct Sites {
@@ -79,7 +75,7 @@ impl Sites {
                 .args(["site", "--study", study.as_str(), "--kit"])
                 .arg(alliance.kit_dir(&alliance.sites[site]));
             command.arg("--state").arg(folder.join(format!("state-{site}")));
-            command.arg("--").args(trainer.iter().map(fill));
+            command.arg("--").args(trainer.iter().filter(|_| charter.trainer.is_none()).map(fill));
             command.env("OMP_NUM_THREADS", env::var("OMP_NUM_THREADS").unwrap_or(threads.to_string()));
             // With these, the adapters give each site what the simulators of Flower and FLARE would.
             command.env("WARDROUND_TRIAL_SITES", count.to_string());
@@ -102,23 +98,6 @@ impl Sites {
     pub fn log(&self, site: usize) -> PathBuf {
         log_path(&self.folder, site)
     }
-}
-
-/// The only policy that `dev` writes.
-pub const UNCONFINED: &str = "[trainer]\nconfinement = \"off\"\n";
-
-/// A trial's kits usually lie below the working or the temporary folder, where Landlock alone would stop the trainer
-/// from making files. Their keys are worth nothing, so on a system without namespaces they are left unprotected.
-pub fn confine_only_if_harmless(alliance: &LocalAlliance) -> Result<()> {
-    let kits = Vec::from_iter(alliance.sites.iter().map(|site| alliance.kit_dir(site)));
-    let Some(first) = kits.first() else { return Ok(()) };
-    let rules = TrainerRules { confinement: Demand::IfPossible, ..TrainerRules::default() };
-    if Plan::new(&rules, first, None, &[])?.confinement.method != Some(Method::Namespace) {
-        for policy in kits.iter().map(|kit| kit.join(Policy::FILE)).filter(|policy| !policy.exists()) {
-            fs::write(policy, UNCONFINED)?;
-        }
-    }
-    Ok(())
 }
 
 fn log_path(folder: &Path, site: usize) -> PathBuf {

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use wardround_client::Client;
-use wardround_identity::{Approval, Approvals, Kit, NoApproval};
+use wardround_identity::{Approval, Approvals, Kit, Name, NoApproval};
 use wardround_protocol::Status;
 use wardround_site::check_state_owner;
 use wardround_site::policy::Policy;
@@ -14,16 +14,23 @@ use wardround_site::studies::{Assignment, folder_for};
 use super::{Args, Finding};
 use crate::commands::study::signed_terms;
 
-const APPROVE: &str =
-    "Get the study's charter from the alliance, and read it with `wardround approve --show`.";
+const APPROVE: &str = "`wardround approve --pending` lists the studies that wait for this hospital.";
 const WILL_NOT_START: &str = "The agent will not start until then.";
 
 /// `studies` are those that the cluster has started for this site, if it answered.
-pub async fn check(args: &Args, kit: &Kit, studies: &[Status]) -> Vec<Finding> {
+/// It also returns the approvals that the agent would work for.
+pub async fn check(args: &Args, kit: &Kit, studies: &[Status]) -> (Vec<Finding>, Vec<Approval>) {
+    let finished = Vec::from_iter(studies.iter().filter(|it| it.finished).filter_map(|it| it.study.clone()));
+    let work = work_of_the_agent(args, &finished);
+    let approvals = work.iter().flatten().map(|(approval, _)| approval.clone()).collect();
+    (judge(args, kit, studies, work).await, approvals)
+}
+
+async fn judge(args: &Args, kit: &Kit, studies: &[Status], work: Result<Work>) -> Vec<Finding> {
     // A study that was asked for by name may be yet to start, beside others that are running.
     let any_running =
         studies.iter().rfind(|status| !status.finished).filter(|_| args.study.is_none() && !args.all);
-    let work = match work_of_the_agent(args) {
+    let work = match work {
         Ok(work) => work,
         // A hospital usually enrols before there is a study to approve.
         Err(error)
@@ -37,6 +44,9 @@ pub async fn check(args: &Args, kit: &Kit, studies: &[Status]) -> Vec<Finding> {
         }
         Err(error) => return vec![Finding::problem("approval_missing", error, WILL_NOT_START)],
     };
+    if work.is_empty() {
+        return vec![Finding::warning("approval_missing", "every approved study has finished", APPROVE)];
+    }
     let mut findings = Vec::new();
     for (approval, folder) in &work {
         let started = studies.iter().find(|status| status.study.as_ref() == Some(&approval.study));
@@ -70,9 +80,11 @@ pub async fn check(args: &Args, kit: &Kit, studies: &[Status]) -> Vec<Finding> {
 }
 
 /// The approval of each study that the agent works for, with the state folder for it.
-fn work_of_the_agent(Args { kit, state, study, all, .. }: &Args) -> Result<Vec<(Approval, Option<PathBuf>)>> {
+type Work = Vec<(Approval, Option<PathBuf>)>;
+
+fn work_of_the_agent(Args { kit, state, study, all, .. }: &Args, finished: &[Name]) -> Result<Work> {
+    let approvals = Approvals::in_kit(kit);
     if *all && study.is_none() {
-        let approvals = Approvals::in_kit(kit);
         let with_folder = |study| -> Result<_> {
             let approval = approvals.choose(Some(&study))?;
             let folder = state.as_ref().map(|state| folder_for(state, &approval)).transpose()?;
@@ -80,13 +92,19 @@ fn work_of_the_agent(Args { kit, state, study, all, .. }: &Args) -> Result<Vec<(
         };
         let studies = approvals.studies()?;
         ensure!(!studies.is_empty(), NoApproval::None { kit: kit.clone() });
-        return studies.into_iter().map(with_folder).collect();
+        return studies.into_iter().filter(|it| !finished.contains(it)).map(with_folder).collect();
     }
-    let series = match Assignment::of(kit, study.as_ref(), state.as_deref())? {
+    let assignment = Assignment::of(kit, study.as_ref(), state.as_deref(), finished);
+    if let Some(NoApproval::Several(approved)) = assignment.as_ref().err().and_then(|it| it.downcast_ref())
+        && approved.iter().all(|it| finished.contains(it))
+    {
+        return Ok(Vec::new());
+    }
+    let series = match assignment? {
         Assignment::Study(approval) => return Ok(vec![(approval, state.clone())]),
         Assignment::Series(series) => series,
     };
-    let (approvals, mut work) = (Approvals::in_kit(kit), Vec::new());
+    let mut work = Vec::new();
     for run in approvals.runs_of(&series)? {
         work.push((approvals.choose(Some(&run))?, state.as_ref().map(|state| folder_of_run(state, &run))));
     }

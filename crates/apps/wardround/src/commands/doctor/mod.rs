@@ -2,6 +2,7 @@
 
 mod approval;
 mod budget;
+mod code;
 mod disk;
 mod finding;
 mod kit;
@@ -18,8 +19,9 @@ use anyhow::{Result, ensure};
 use wardround_client::Client;
 use wardround_identity::{Name, Role, Time};
 use wardround_program::output::Output;
-use wardround_protocol::StudyFile;
 use wardround_protocol::privacy::Unit;
+use wardround_protocol::{Definition, StudyFile};
+use wardround_site::studies::{Recipe, Variables, naming};
 
 use self::finding::{Finding, Level};
 
@@ -39,7 +41,7 @@ pub struct Args {
     #[arg(long)]
     all: bool,
     /// Let the trainer train once on the first model of this study.toml. The result goes nowhere
-    #[arg(long, value_name = "FILE", requires = "trainer")]
+    #[arg(long, value_name = "FILE")]
     study_file: Option<PathBuf>,
     /// How long to wait for a node's answer
     #[arg(long, default_value = "30s", value_parser = humantime::parse_duration, value_name = "TIME")]
@@ -47,13 +49,18 @@ pub struct Args {
     /// How long the trainer may take to reach its loop
     #[arg(long, default_value = "5min", value_parser = humantime::parse_duration, value_name = "TIME")]
     start_within: Duration,
-    /// The command that trains, such as `python train.py`
+    /// The command that trains, such as `python train.py`. A study with signed code needs none
     #[arg(last = true, value_name = "TRAINER")]
     trainer: Vec<OsString>,
 }
 
 pub async fn run(args: Args, output: Output) -> Result<()> {
-    let mut findings = Vec::new();
+    let file = args.study_file.as_deref().map(StudyFile::load).transpose()?;
+    ensure!(
+        !args.trainer.is_empty() || file.as_ref().is_none_or(|file| file.trainer.is_some()),
+        "the study file has no [trainer], so give the trainer's command after `--`"
+    );
+    let (mut findings, mut approvals) = (Vec::new(), Vec::new());
     let mut report = |found: Vec<Finding>| {
         found.iter().filter(|_| !output.json).for_each(|finding| println!("{finding}"));
         findings.extend(found);
@@ -71,7 +78,9 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
             let client = Client::new(kit).with_timeout(args.timeout);
             let studies =
                 if status.is_some() { client.studies().await.unwrap_or_default() } else { Vec::new() };
-            report(approval::check(&args, kit, &studies).await);
+            let (found, approved) = approval::check(&args, kit, &studies).await;
+            report(found);
+            approvals = approved;
             report(budget::check(&args.kit));
             let (found, plan) = policy::check(&args.kit, args.state.as_deref(), &args.trainer);
             report(found);
@@ -94,20 +103,29 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
         let fix = "Run this again with a site's whole kit, whose policy says how to confine the trainer.";
         report(vec![Finding::warning("trainer_not_started", "the trainer was not started", fix)]);
     }
-    if !trainer.is_empty() {
-        let study = args.study_file.map(|path| StudyFile::load(&path)?.define_as_signed(Time::now()));
-        let study = study.transpose()?;
-        let variables =
-            Vec::from_iter(kit.iter().flat_map(|kit| wardround_site::studies::naming(&kit.name())));
-        let found = trainer::check(&trainer, variables.clone(), args.start_within, study.as_ref()).await?;
-        let trains = found.iter().all(|finding| finding.level != Level::Problem);
-        report(found);
-        if let Some(study) = study.filter(|_| trains)
-            && let Some(terms) = study.charter.privacy.filter(|terms| terms.unit == Unit::Patient)
-        {
-            let (confine, own) = trainer.split_at(trainer.len() - args.trainer.len());
-            let command = (confine, own, &variables);
-            report(vec![patients::check(command, args.start_within, &study, &terms).await]);
+    let site = kit.filter(|kit| kit.role() == Role::Site).map(|kit| kit.name());
+    let study = file.as_ref().map(|file| file.define_as_signed(Time::now())).transpose()?;
+    let trials = Trials { start_within: args.start_within, study: study.as_ref() };
+    let signed = match (file.and_then(|file| file.trainer), &study) {
+        (Some(table), Some(study)) => vec![Ok((study.charter.clone(), table.read()?.code))],
+        (None, Some(_)) => Vec::new(),
+        (_, None) => code::approved_in(&approvals),
+    };
+    // The agent would not run the command either, if each of its studies has code.
+    let uses_command = signed.is_empty() || study.is_none() && (args.all || signed.len() < approvals.len());
+    if let Some(site) = &site {
+        if !trainer.is_empty() && uses_command {
+            report(trials.run(&trainer, &args.trainer, naming(site)).await?);
+        }
+        for signed in signed {
+            let tried = async {
+                let (charter, code) = signed?;
+                let unpacked = code::unpack(&charter, code, site, &args.kit, args.state.as_deref()).await?;
+                let (Recipe { command, variables, .. }, plan) = (&unpacked.recipe, &unpacked.plan);
+                let found = trials.run(&plan.command(command)?, command, variables.clone()).await?;
+                Ok(Vec::from_iter([code::fine(&charter, plan)].into_iter().chain(found)))
+            };
+            report(tried.await.unwrap_or_else(|error| vec![code::problem(error)]));
         }
     }
     if output.json {
@@ -116,4 +134,30 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
     let problems = findings.iter().filter(|finding| finding.level == Level::Problem).count();
     ensure!(problems == 0, "{problems} problem(s) found; fix them, and run this again");
     Ok(())
+}
+
+/// How each trainer is tried.
+struct Trials<'a> {
+    start_within: Duration,
+    /// The study on whose first model it trains, if any.
+    study: Option<&'a Definition>,
+}
+
+impl Trials<'_> {
+    /// `confined` is the whole command, which ends with the trainer's `own` words.
+    async fn run(
+        &self,
+        confined: &[OsString],
+        own: &[OsString],
+        variables: Variables,
+    ) -> Result<Vec<Finding>> {
+        let mut found = trainer::check(confined, variables.clone(), self.start_within, self.study).await?;
+        if let Some(study) = self.study.filter(|_| found.iter().all(|it| it.level != Level::Problem))
+            && let Some(terms) = study.charter.privacy.filter(|terms| terms.unit == Unit::Patient)
+        {
+            let command = (&confined[..confined.len() - own.len()], own, &variables);
+            found.push(patients::check(command, self.start_within, study, &terms).await);
+        }
+        Ok(found)
+    }
 }

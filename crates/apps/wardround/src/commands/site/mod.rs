@@ -40,7 +40,7 @@ pub struct Args {
     #[arg(long, value_name = "IP:PORT")]
     monitor: Option<SocketAddr>,
     /// The command that trains, such as `python train.py`. With --all, {study} stands for the study's name, and a command
-    /// for one study in the kit's policy.toml comes first
+    /// for one study in the kit's policy.toml comes first. A study with signed code runs that code instead
     #[arg(last = true, value_name = "TRAINER")]
     trainer: Vec<OsString>,
 }
