@@ -62,7 +62,8 @@ impl StudyFile {
         let averaged = first_model.clone().only(|tensor| charter.tensors.is_averaged(tensor));
         self.check_buffers(charter, &averaged, first_model.layout())?;
         self.check_variances(charter, averaged.layout(), first_model.layout())?;
-        let is_stated = self.first_model()?.states_its_statistics().map_err(Undeclared::from)?;
+        let as_saved = if self.runs.is_some() { self.of_run(1)?.first_model() } else { self.first_model() };
+        let is_stated = as_saved?.states_its_statistics().map_err(Undeclared::from)?;
         Ok(self.check_guesses(charter, averaged.layout(), is_stated)?)
     }
 
