@@ -39,7 +39,7 @@ pub use config::Config;
 pub use error::{Error, Unavailable};
 pub use machine::{Logs, Machine, Place};
 pub use members::Members;
-pub use peers::link::Network;
+pub use peers::link::{Network, Progress};
 pub use replica::Replica;
 pub use seed::seed;
 pub use status::Status;

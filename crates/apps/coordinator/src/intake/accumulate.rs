@@ -68,6 +68,8 @@ impl Batcher {
 
     async fn make_batches(self, signals: Arc<StudySignals>) {
         let (mut last_sum, mut rest, mut rest_until) = (None, Rest::default(), Instant::now());
+        // A round whose sum the log has failed to take. Its next sums are copied beside the log.
+        let mut unlogged_round = None;
         for serial in 0.. {
             self.log.gather(signals.study).await;
             let (mut uploads, deliveries) = self.next_parts(&signals, rest_until).await;
@@ -86,7 +88,8 @@ impl Batcher {
             let is_sum = !deliveries.is_empty() || !self.keep_one_that_is_copied(&mut uploads);
             // That stops the copier.
             uploads.iter().for_each(|it| *it.slot.copied.lock() = None);
-            let sum = if deliveries.is_empty() { self.sum_for_the_log(round, &uploads).await } else { None };
+            let may_log = deliveries.is_empty() && unlogged_round != Some(round);
+            let sum = if may_log { self.sum_for_the_log(round, &uploads).await } else { None };
             let is_sum = is_sum && sum.is_none();
             let parent = last_sum.filter(|_| is_sum).and_then(|id| Some((id, self.parent(round, &id)?)));
             // A sum has the commitments of all its sites, so a long line of sums would write them again and again.
@@ -110,7 +113,15 @@ impl Batcher {
                     true => self.store_sum(&batch, parent.map(|(_, sum)| sum), &uploads, &deliveries).await?,
                     false => self.store(&batch, &uploads[0].slot.blob, async { Ok(()) }).await?,
                 };
-                match self.log.insist(Command::Batch(Batch { storing_nodes, ..batch })).await {
+                let (is_logged, command) =
+                    (batch.sum.is_some(), Command::Batch(Batch { storing_nodes, ..batch }));
+                let outcome = match is_logged {
+                    true => {
+                        self.log.propose_once(command).await.inspect_err(|_| unlogged_round = Some(round))
+                    }
+                    false => Ok(self.log.insist(command).await),
+                };
+                match outcome.map_err(io::Error::other)? {
                     Outcome::Judged(verdicts) => Ok(verdicts),
                     other => unreachable!("the ledger judges every batch, but answered {other:?}"),
                 }
@@ -220,7 +231,10 @@ impl Batcher {
     }
 
     /// The bytes of these uploads' batch, if it goes in the log. A damaged upload is left to [`Self::store_sum`].
+    ///
+    /// Only the leader's do. So a study has one sum at a time in the log, and holds the others up for no longer than that takes.
     async fn sum_for_the_log(&self, round: RoundId, uploads: &[Proven]) -> Option<Bytes> {
+        self.log.raft_status().borrow().is_leader.then_some(())?;
         let format =
             self.intake.formats.of_round(round).await.ok().filter(|_| uses_the_log(&self.log, round))?;
         let bytes = commitments_of(&format, 0..uploads.len()).end;

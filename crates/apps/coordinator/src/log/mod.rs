@@ -61,6 +61,16 @@ impl Log {
             .await
     }
 
+    /// Makes one try at a long command. After an error the first copy may still be on its way, and a second one would
+    /// wait behind it and hold up every study.
+    pub async fn propose_once(&self, command: Command) -> Result<Outcome, Unavailable> {
+        let entry = Entry::new(self.now(), command);
+        match self.check(&entry).await {
+            Ok(()) => self.replica.propose(Entry { at: self.now(), ..entry }).await,
+            Err(rejection) => Ok(Outcome::Rejected(rejection)),
+        }
+    }
+
     /// Proposes until there is an outcome, however long that takes. A command that no entry can hold is rejected.
     pub async fn insist(&self, command: Command) -> Outcome {
         loop {
@@ -107,11 +117,16 @@ impl Log {
         self.replica.barrier().await
     }
 
-    /// Every command passes here, so this is where one that could stop the nodes is rejected, and all that go with it.
+    /// Every command passes here, so this is where one that could stop the nodes is rejected.
+    async fn check(&self, entry: &Entry) -> Result<(), Rejection> {
+        self.machine.before_proposing(&entry.command).await;
+        entry.check_limits()
+    }
+
+    /// If one command is beyond its limits, all are rejected.
     async fn propose_entries(&self, entries: Vec<Entry>) -> Result<Vec<Outcome>, Unavailable> {
         for entry in &entries {
-            self.machine.before_proposing(&entry.command).await;
-            if let Err(rejection) = entry.check_limits() {
+            if let Err(rejection) = self.check(entry).await {
                 return Ok(vec![Outcome::Rejected(rejection); entries.len()]);
             }
         }

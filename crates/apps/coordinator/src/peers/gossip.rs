@@ -180,7 +180,9 @@ impl Gossip {
         while peer.is_in_the_cluster() {
             let echo = self.vitals.time(peer.id, Probe::Echo, peer.echo()).await;
             let timing = self.peers.timing();
-            sleep(if echo.is_ok() { timing.suspicion() } else { timing.report_interval() }).await;
+            // A node makes two echoes a second among the replicas, however many there are, since echoes can fill a thin link.
+            let pause = timing.suspicion() * self.peers.replicas().count().max(2) as u32 / 2;
+            sleep(if echo.is_ok() { pause } else { timing.report_interval() }).await;
         }
     }
 

@@ -32,7 +32,9 @@ where
 /// Whether a round's shares and sums go in the log, and are not copied beside it. Most simulated studies are quick, so their
 /// rounds take turns.
 pub fn uses_the_log(log: &LogView, round: RoundId) -> bool {
-    log.is_quick(round.study) && (!wardround_threads::is_simulated() || !round.number.is_multiple_of(2))
+    let now = log.now();
+    log.ledger().studies().get(round.study).is_some_and(|study| study.sends_data_in_the_log(log.timing, now))
+        && (!wardround_threads::is_simulated() || !round.number.is_multiple_of(2))
 }
 
 /// The other replicas, from the next by id on. Copies go to the first of them, so each carries about as many as it makes.

@@ -3,7 +3,7 @@
 //! The stages and the rules are the same for all rounds. `journal/few-commits.md` says what each shortcut gains.
 
 use bytes::Bytes;
-use wardround_identity::Digest;
+use wardround_identity::{Digest, Time};
 use wardround_protocol::Timing;
 
 use crate::{Round, Study};
@@ -51,5 +51,12 @@ impl Study {
             && charter.model_bytes.saturating_sub(charter.tensors.fixed_bytes) <= MAX_QUICK_MODEL_BYTES
             && self.newest().number > 0
             && self.rounds().times().usual_round() < timing.silence()
+    }
+
+    /// Whether the open round's shares and sums go in the log. All other studies wait behind those bytes, so that stops
+    /// once the round is late. The links may have become thin, and a late round gains little by a round trip.
+    pub fn sends_data_in_the_log(&self, timing: Timing, now: Time) -> bool {
+        let on_time = self.rounds().times().usual_round() + timing.delayed_answer();
+        self.is_quick(timing) && self.round().is_none_or(|round| now.since(round.began()) < on_time)
     }
 }

@@ -1,10 +1,11 @@
 //! Shares and sums that travel in the log.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use wardround_fixtures::CurrentStudy;
 use wardround_ledger::{Batch, Command, Decision, Entry, Ledger, Outcome, ShareCheck};
-use wardround_protocol::{Deal, Refusal, SiteMessage, Stage};
+use wardround_protocol::{Deal, Refusal, SiteMessage, Stage, Timing};
 
 use crate::rig::*;
 
@@ -44,6 +45,17 @@ fn a_sum_in_the_log_is_sealed_with_no_word_from_any_disk() {
 
     let long = Command::Batch(Batch { sum: Some(vec![7; 1 << 20].into()), ..batch });
     assert!(Entry::new(wardround_fixtures::START, long).check_limits().is_err());
+}
+
+#[test]
+fn a_quick_studys_round_sends_no_more_data_in_the_log_once_it_is_late() {
+    let mut rig = Rig::new();
+    save_a_version(&mut rig);
+    rig.play_until(Stage::Upload);
+    let (study, timing) = (rig.ledger.study().unwrap(), Timing::default());
+    let after = |seconds| study.sends_data_in_the_log(timing, rig.now + Duration::from_secs(seconds));
+    assert!(study.is_quick(timing));
+    assert_eq!([0, 1, 3].map(after), [true, true, false]);
 }
 
 #[test]

@@ -1,13 +1,14 @@
 //! `openraft`'s view of a peer.
 
+use std::convert::Infallible;
 use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::{BoxStream, FuturesUnordered};
-use futures::{Stream, StreamExt};
+use futures::{FutureExt, Stream, StreamExt};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
@@ -15,7 +16,7 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{EmptyNode, LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
 
 use super::distrust::plausible;
 use super::link::Link;
@@ -32,6 +33,8 @@ const WINDOW_BYTES: usize = 4 << 20;
 const WINDOW_APPENDS: usize = 8;
 
 type Appended = Result<AppendResult<Types>, RPCError<Types>>;
+/// Resolves when an earlier append to the same peer has been answered, or has failed.
+type Earlier = oneshot::Receiver<Infallible>;
 
 #[derive(Clone)]
 pub(crate) struct Transport {
@@ -61,11 +64,7 @@ impl RaftNetworkV2<Types> for Peer {
     type SnapshotData = Bytes;
 
     async fn append_entries(&mut self, append: AppendEntriesRequest<Types>, _: RPCOption) -> Appended {
-        if append.entries.is_empty() {
-            self.heartbeat(append).await
-        } else {
-            self.append(append, false).await
-        }
+        if append.entries.is_empty() { self.heartbeat(append).await } else { self.append(append, None).await }
     }
 
     /// Sends each append at once, without waiting for the answers to earlier ones, and yields the answers in order.
@@ -87,13 +86,18 @@ impl RaftNetworkV2<Types> for Peer {
                 (append, window.available_permits() + bytes < WINDOW_BYTES, room)
             }
         });
-        let sent = admitted.map(move |(append, may_overtake, room)| async move {
-            let answer = match append.entries.is_empty() && !may_overtake {
-                true => peer.heartbeat(append).await,
-                false => peer.append(append, may_overtake).await,
-            };
-            drop(room);
-            answer
+        let mut last = None;
+        let sent = admitted.map(move |(append, may_overtake, room)| {
+            let (unanswered, answered) = oneshot::channel();
+            let earlier = last.replace(answered).filter(|_| may_overtake);
+            async move {
+                let answer = match append.entries.is_empty() && !may_overtake {
+                    true => peer.heartbeat(append).await,
+                    false => peer.append(append, earlier).await,
+                };
+                drop((room, unanswered));
+                answer
+            }
         });
         Box::pin(async move { Ok(sent.buffered(WINDOW_APPENDS).boxed()) })
     }
@@ -158,7 +162,7 @@ impl Peer {
         let (Transport { link, timers, .. }, mut copies) = (&self.transport, FuturesUnordered::new());
         loop {
             let (peer, copy) = (self.clone(), append.clone());
-            copies.push(tokio::spawn(async move { peer.append(copy, false).await }));
+            copies.push(tokio::spawn(async move { peer.append(copy, None).await }));
             let heard_at = link.tally(term_of(&append.vote), |tally| tally.heard_at(self.id)).flatten();
             let is_alive = heard_at.is_some_and(|at| at.elapsed() < timers.quorum_timeout());
             let pause = if is_alive { timers.heartbeat_repeat() } else { timers.contact() };
@@ -168,17 +172,36 @@ impl Peer {
         }
     }
 
-    async fn append(&self, append: AppendEntriesRequest<Types>, may_overtake: bool) -> Appended {
+    /// An append is not given up while its bytes move, or while it waits for an `earlier` one. Raft would send it again,
+    /// and on a thin link each copy would slow the next.
+    async fn append(&self, append: AppendEntriesRequest<Types>, earlier: Option<Earlier>) -> Appended {
         let Some(heard_ago) = self.standing(&append) else {
             // The one way to make `openraft` step down.
             return Ok(Err(AppendError::HigherVote(Vote::new(term_of(&append.vote) + 1, NOBODY))));
         };
-        let request = Request::Append { append, heard_ago, may_overtake };
-        match self.call(request, self.transport.timers.write_timeout()).await? {
+        let term = term_of(&append.vote);
+        let request = Request::Append { append, heard_ago, may_overtake: earlier.is_some() };
+        let reply = tokio::select! {
+            biased;
+            reply = self.call_behind(earlier, request, self.transport.timers.write_timeout()) => reply?,
+            () = self.until_term_has_ended(term) => return Err(unreachable(io::Error::other("the term has ended")).into()),
+        };
+        match reply {
             Reply::Appended(last) => Ok(Ok(last)),
             Reply::Conflict(log_id) => Ok(Err(AppendError::Conflict { log_id, hint: None })),
             Reply::HigherVote(vote) => Ok(Err(AppendError::HigherVote(vote))),
             _ => Err(unreachable(mismatched()).into()),
+        }
+    }
+
+    /// `openraft` lets a former leader's appends run to their end. They would share the link with the next leader's.
+    async fn until_term_has_ended(&self, term: u64) {
+        let Transport { store, timers, .. } = &self.transport;
+        loop {
+            tokio::time::sleep(timers.write_timeout()).await;
+            if store.vote().is_some_and(|vote| term_of(&vote) > term) {
+                return;
+            }
         }
     }
 
@@ -202,8 +225,21 @@ impl Peer {
     }
 
     async fn call(&self, request: Request, timeout: Duration) -> Result<Reply, Unreachable<Types>> {
+        self.call_behind(None, request, timeout).await
+    }
+
+    async fn call_behind(
+        &self,
+        earlier: Option<Earlier>,
+        request: Request,
+        timeout: Duration,
+    ) -> Result<Reply, Unreachable<Types>> {
         let Transport { link, store, timers, .. } = &self.transport;
-        let (_, reply) = link.call(self.id, &request, timeout + store.slack()).await.map_err(unreachable)?;
+        let earlier = OptionFuture::from(earlier).map(drop);
+        let (_, reply) = link
+            .call_behind(earlier, self.id, &request, timeout + store.slack())
+            .await
+            .map_err(unreachable)?;
         if !link.never_votes(self.id) {
             return Ok(reply);
         }

@@ -1,12 +1,13 @@
 //! Appends that are on their way at the same time.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use wardround_replica::{Config, Timers};
 
-use crate::rig::{Cluster, Command};
+use crate::rig::{Cluster, Command, PIECE_BYTES};
 
 /// Without a pipeline, each would wait for the answer to the message before it, and take nearly two.
 #[tokio::test(flavor = "multi_thread")]
@@ -42,4 +43,22 @@ async fn appends_that_overtake_each_other_are_all_applied_once() {
     let mut applied = cluster.agree().await.split_off(before);
     applied.sort_unstable();
     assert_eq!(applied, Vec::from_iter(1..=300));
+}
+
+/// The first takes 5 s, and so the second waits at the followers for longer than a call's timeout. If it were given up
+/// for that, the third would be sent again too.
+#[tokio::test(flavor = "multi_thread")]
+async fn long_appends_cross_a_thin_link_once_and_so_does_a_short_one_between_them() {
+    let cluster = Cluster::running(3).await;
+    cluster.agree().await;
+    let [leader, ..] = cluster.roles::<3>().await;
+    *cluster.network.time_for_a_piece.lock().unwrap() = Duration::from_millis(500);
+    let propose = async |(id, pieces): (u64, usize)| {
+        sleep(Duration::from_millis(200 * id)).await;
+        let command = Command { padding: vec![0; pieces * PIECE_BYTES].into(), ..Command::new(id) };
+        cluster.replica(leader).propose(command).await.unwrap();
+    };
+    timeout(Duration::from_secs(60), join_all([(1, 10), (2, 0), (3, 12)].map(propose))).await.unwrap();
+    cluster.agree().await;
+    assert_eq!(cluster.network.pieces.load(Relaxed), 2 * (10 + 12));
 }

@@ -107,11 +107,19 @@ pub fn of_disk(disk: &Disk, timing: Timing) -> Symptom {
 }
 
 impl Backlog {
-    /// An entry is due once a peer has applied it. For the leader, the next entry of its own log is due as well.
-    pub fn lag(&mut self, log: &LogView, replica: &Replica<Machine>, peers: &[Condition]) -> Symptom {
+    /// An entry is due once a peer has applied it. For the leader, the next entry of its own log is due as well, unless its
+    /// bytes are still moving. A successor would only send those again.
+    pub fn lag(
+        &mut self,
+        log: &LogView,
+        replica: &Replica<Machine>,
+        gossip: &Gossip,
+        peers: &[Condition],
+    ) -> Symptom {
         let applied = replica.applied_entries();
         let leads = log.raft_status().borrow().leader == Some(log.boot_id.node);
-        let own_next = leads.then(|| replica.logged_entries().min(applied + 1));
+        let is_sending = gossip.peers.is_sending_long_entries();
+        let own_next = (leads && !is_sending).then(|| replica.logged_entries().min(applied + 1));
         let wanted = peers.iter().map(|peer| peer.applied_entries).chain(own_next).max().unwrap_or(0);
         self.due = self.due.filter(|&(entries, _)| applied < entries).or(Some((wanted, Instant::now())));
         self.due.take_if(|_| applied >= wanted);

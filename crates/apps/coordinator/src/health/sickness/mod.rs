@@ -73,7 +73,7 @@ impl Watchdog {
             let mut symptoms = vec![
                 links.lag(&self.log, &each_link, &peers),
                 disk,
-                backlog.lag(&self.log, &self.replica, &peers),
+                backlog.lag(&self.log, &self.replica, &self.gossip, &peers),
                 threads.lag(timing),
                 Symptom::new(
                     self.validator.lag(),

@@ -20,6 +20,7 @@ use wardround_faulty_disk as faulty;
 use wardround_replica::{Config, NodeId, Replica, Status, Timers};
 
 pub use self::machine::{Command, List, Witness};
+pub use self::network::PIECE_BYTES;
 use self::network::{Port, Switch};
 
 /// Only turns a hang into a failure. No test measures time.

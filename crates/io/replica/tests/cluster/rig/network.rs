@@ -8,9 +8,11 @@ use std::time::Duration;
 
 use tokio::runtime::Handle;
 use tokio::sync::watch;
-use wardround_replica::{Network, NodeId, Replica};
+use wardround_replica::{Network, NodeId, Progress, Replica};
 
 use super::List;
+
+pub const PIECE_BYTES: usize = 10_000;
 
 /// A cut link holds its messages and delivers them when it heals, even if their sender has given up or died
 /// meanwhile. That is harsher than losing them, which the sender's timeouts bring about anyway.
@@ -25,6 +27,10 @@ pub struct Switch {
     pub calls: AtomicUsize,
     /// One call in so many stalls for seconds, as when TCP has lost a packet several times. Zero means none.
     pub stalls_one_in: AtomicUsize,
+    /// The pace of each request, in pieces of [`PIECE_BYTES`]. It takes so long for each.
+    pub time_for_a_piece: Mutex<Duration>,
+    /// How many whole pieces the nodes have sent.
+    pub pieces: AtomicUsize,
     loses_messages: AtomicBool,
     cuts: watch::Sender<BTreeSet<(NodeId, NodeId)>>,
 }
@@ -51,6 +57,15 @@ impl Switch {
 
     pub fn heal(&self) {
         self.cuts.send_modify(BTreeSet::clear);
+    }
+
+    async fn send_slowly(&self, bytes: usize, progress: &Progress) {
+        let time_for_a_piece = *self.time_for_a_piece.lock().unwrap();
+        for _ in (0..bytes / PIECE_BYTES).filter(|_| !time_for_a_piece.is_zero()) {
+            tokio::time::sleep(time_for_a_piece).await;
+            self.pieces.fetch_add(1, Relaxed);
+            progress.note();
+        }
     }
 
     async fn carry(self: Arc<Self>, from: NodeId, to: NodeId, body: Vec<u8>) -> io::Result<Vec<u8>> {
@@ -84,7 +99,8 @@ pub struct Port {
 }
 
 impl Network for Port {
-    async fn call(&self, to: NodeId, body: Vec<u8>) -> io::Result<Vec<u8>> {
+    async fn call(&self, to: NodeId, body: Vec<u8>, progress: &Progress) -> io::Result<Vec<u8>> {
+        self.switch.send_slowly(body.len(), progress).await;
         self.runtime.spawn(self.switch.clone().carry(self.id, to, body)).await?
     }
 
