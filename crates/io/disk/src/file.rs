@@ -30,6 +30,7 @@ impl File {
     /// Writes all of `bytes`, growing the file if need be.
     pub fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.unsynced_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        self.waits.written_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
         self.perform("write", bytes.len() as u64, || self.file.write_at(offset, bytes))
     }
 

@@ -75,6 +75,11 @@ impl Disk {
         self.waits.take_longest()
     }
 
+    /// The bytes that have been written to files in the folder that was opened and all its subfolders.
+    pub fn written_bytes(&self) -> u64 {
+        self.waits.written_bytes.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
     /// Does work on a file in this folder that needs no durability, so that [`Self::take_longest_wait`] covers it too.
     pub fn timed<T>(&self, bytes: usize, work: impl FnOnce() -> T) -> T {
         self.waits.time(&self.path, bytes as u64, work)

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU64;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -17,7 +18,10 @@ pub struct Wait {
 
 /// The operations on a folder and all its subfolders.
 #[derive(Debug, Default)]
-pub(crate) struct Waits(Mutex<State>);
+pub(crate) struct Waits {
+    state: Mutex<State>,
+    pub written_bytes: AtomicU64,
+}
 
 #[derive(Debug, Default)]
 struct State {
@@ -50,7 +54,7 @@ impl Waits {
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 

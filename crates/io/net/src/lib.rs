@@ -29,7 +29,7 @@ pub use plain::serve_plain;
 pub use proxy::{BadProxy, check_proxy, proxy_answer};
 pub use reqwest;
 pub use server::{keep_renewed, listen, serve};
-pub use socket::bytes_with_calling_nodes;
+pub use socket::{bytes_with_callers, bytes_with_calling_nodes};
 pub use stall::{StallTimer, with_watched_body};
 pub use threads::run_on;
 pub use wardround_threads::blocking;

@@ -28,7 +28,13 @@ pub fn bytes_with_calling_nodes() -> u64 {
     NODES_BYTES.load(Relaxed)
 }
 
+/// The same for the connections of all members, nodes included.
+pub fn bytes_with_callers() -> u64 {
+    MEMBERS_BYTES.load(Relaxed)
+}
+
 static NODES_BYTES: AtomicU64 = AtomicU64::new(0);
+static MEMBERS_BYTES: AtomicU64 = AtomicU64::new(0);
 
 pub struct Socket {
     stream: TcpStream,
@@ -65,6 +71,9 @@ impl Socket {
     }
 
     fn count(&self, bytes: usize) -> usize {
+        if self.is_buffered {
+            MEMBERS_BYTES.fetch_add(bytes as u64, Relaxed);
+        }
         if self.is_of_a_node {
             NODES_BYTES.fetch_add(bytes as u64, Relaxed);
         }

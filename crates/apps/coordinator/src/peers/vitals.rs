@@ -39,6 +39,8 @@ pub struct Condition {
     pub calls: BTreeMap<NodeId, Lag>,
     /// The bytes a second at which it can download from each replica, where it has tested that.
     pub speeds: BTreeMap<NodeId, u64>,
+    /// Whether its link has just carried so much that a test would say nothing.
+    pub is_link_busy: bool,
     /// Whether its disk has kept an operation waiting for as long as a peer may be late.
     pub is_disk_stalled: bool,
     pub applied_entries: u64,
@@ -120,6 +122,10 @@ impl Vitals {
         let mut heard = self.heard.lock();
         heard.retain(|_, (at, _)| at.elapsed() < self.timing.suspicion() + self.timing.report_interval());
         heard.values().map(|(_, condition)| condition.clone()).collect()
+    }
+
+    pub fn is_link_busy_with(&self, peer: NodeId) -> bool {
+        self.own.lock().is_link_busy || self.heard.lock().get(&peer).is_some_and(|(_, it)| it.is_link_busy)
     }
 
     /// The nodes that have stepped aside, this one included, by id.

@@ -3,11 +3,12 @@
 //! > A node steps aside when its work has been late for some seconds while a majority of the replicas were ten times
 //! > as prompt. It comes back when it has been prompt for a while, or at once if there is no majority without it.
 //!
-//! `lags` and `thin_link` measure what the node's work waits for, `rule` decides, and the [`Watchdog`] acts. A node that has stepped aside
+//! `lags` and `thin_link` measure what the node's work waits for, `load` what it causes itself, `rule` decides, and the [`Watchdog`] acts. A node that has stepped aside
 //! does not lead, sends its clients elsewhere, is not ready, and is not waited for by its peers. It still votes, follows the
 //! log and keeps what it has, so a wrong verdict costs some time and never a majority. `journal/sick-nodes.md` has the options.
 
 mod lags;
+mod load;
 mod rule;
 mod thin_link;
 mod threads;
@@ -22,6 +23,7 @@ use wardround_protocol::{Sickness, SicknessCause};
 use wardround_replica::Replica;
 
 use self::lags::{Backlog, Links, Symptom};
+use self::load::Load;
 use self::rule::{Comparison, Judge};
 use self::thin_link::LinkTests;
 use self::threads::ThreadProbe;
@@ -60,7 +62,7 @@ impl Watchdog {
         let (mut judge, mut backlog, mut looked_at) =
             (Judge::new(timing), Backlog::default(), Instant::now());
         let (mut links, mut woke_at) = (Links::default(), None::<Instant>);
-        let mut idle_leader_since = None;
+        let (mut idle_leader_since, mut load) = (None, Load::default());
         loop {
             let (mut peers, replicas) =
                 (self.gossip.vitals.of_peers(), self.log.ledger().cluster_config().replicas.clone());
@@ -70,10 +72,12 @@ impl Watchdog {
             let links_later_than = |limit| each_link.values().filter(|link| link.lag.waited > limit).count();
             let disk = lags::of_disk(&self.disk, timing);
             let is_disk_stalled = disk.lag.waited > timing.suspicion();
+            load.note(self.disk.written_bytes(), wardround_net::bytes_with_callers());
+            // The log is on the same disk.
+            let on_disk = [disk, backlog.lag(&self.log, &self.replica, &self.gossip, &peers)];
             let mut symptoms = vec![
                 links.lag(&self.log, &each_link, &peers),
-                disk,
-                backlog.lag(&self.log, &self.replica, &self.gossip, &peers),
+                Symptom::worst_beyond(load.write_out_time(), on_disk),
                 threads.lag(timing),
                 Symptom::new(
                     self.validator.lag(),
@@ -114,6 +118,7 @@ impl Watchdog {
                 majority_lag: None,
                 late_links: links_later_than(timing.suspicion()),
                 speeds,
+                is_link_busy: load.is_link_busy(),
                 is_disk_stalled,
                 calls: self
                     .gossip

@@ -1,7 +1,8 @@
 //! Finds out whether this replica's link is so much thinner than the others' that rounds are quicker without it.
 //!
 //! Such a link carries small calls promptly, so no other measure shows it. Real transfers are no guide either, since their
-//! pace also depends on disks, sites and each other. So replicas time a short download from each other now and then.
+//! pace also depends on disks, sites and each other. So replicas time a short download from each other now and then,
+//! while neither of the two is busy.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -23,6 +24,8 @@ use crate::peers::vitals::{Condition, Lag};
 const FAST: u64 = 50_000_000;
 /// How many times faster the majority's links must be.
 const MARGIN: u64 = 4;
+/// No link that carries more is ever found thin.
+pub const THIN_BYTES_PER_S: u64 = FAST / MARGIN;
 /// A link counts as the best of this many tests, because other traffic can only make a test worse.
 const TESTS: usize = 3;
 /// Links are tested only while a round brings each replica this many bytes.
@@ -56,8 +59,12 @@ impl LinkTests {
             }
             for peer in gossip.peers.replicas().filter(|peer| gossip.is_alive(peer.id)) {
                 let is_in_doubt = !gossip.is_working(peer.id) || gossip.vitals.own().sickness.is_some();
-                if self.0.lock().entry(peer.id).or_default().is_due(is_in_doubt, log.timing) {
+                let is_busy = || gossip.vitals.is_link_busy_with(peer.id);
+                if !is_busy() && self.0.lock().entry(peer.id).or_default().is_due(is_in_doubt, log.timing) {
                     let speed = measure(peer, log.timing).await;
+                    if speed <= Some(THIN_BYTES_PER_S) && is_busy() {
+                        continue;
+                    }
                     debug!("the link from node {} carries {speed:?} bytes a second", peer.id);
                     self.0.lock().entry(peer.id).or_default().note(speed);
                 }
