@@ -136,6 +136,12 @@ impl Timing {
         self.failover() + self.suspicion()
     }
 
+    /// How long a site counts as online after its node has died and closed its connections. The site notices that at
+    /// once, but the next node may have to wait for an election.
+    pub fn online_after_a_hang_up(self, quorum: u32) -> Duration {
+        self.online_after_poll() + self.election() + self.queueing(quorum)
+    }
+
     /// How long a site counts as online after its node has fallen silent. The site notices that only when its hold
     /// ends, and of five replicas the next one that it tries may be frozen too.
     pub fn online_after_its_node(self, time_box: Duration, quorum: u32) -> Duration {

@@ -25,7 +25,7 @@ use crate::intake::store::BatchStore;
 use crate::log::Log;
 use crate::log::lifecycle::Lifecycle;
 use crate::peers::gossip::Gossip;
-use crate::peers::presence::Presence;
+use crate::peers::presence::{Presence, TimeToMove};
 use crate::resources::signals::StudySignals;
 use crate::store::shares::Shares;
 use crate::upkeep::reconfiguration::Reconfiguration;
@@ -141,6 +141,17 @@ impl Leader {
         }
     }
 
+    fn time_to_move(&self, time_box: Duration, quorum: u32) -> TimeToMove {
+        let longest = TimeToMove::always(self.log.timing.lost_with_its_node(time_box, quorum));
+        // A dead node's site may have moved to a frozen one.
+        match self.gossip.failures.is_any_peer_silent() {
+            true => longest,
+            false => {
+                TimeToMove { after_a_hang_up: self.log.timing.online_after_a_hang_up(quorum), ..longest }
+            }
+        }
+    }
+
     fn look(&self, ledger: &Ledger, study: Digest, scheduler: &mut Scheduler, now: Duration) -> Next {
         let mut inventories = self.gossip.inventories();
         inventories.insert(self.log.boot_id, self.batches.ids());
@@ -150,9 +161,8 @@ impl Leader {
         }
         let time_box = Duration::from_millis(study.settings().expected_training_ms);
         let time_to_move = self.log.timing.online_after_its_node(time_box, study.settings().quorum);
-        let lost_with_a_node = self.log.timing.lost_with_its_node(time_box, study.settings().quorum);
-        let (online, first_goes_offline_in) =
-            self.presence.online_or_moving(Some(study.digest), lost_with_a_node);
+        let moving = self.time_to_move(time_box, study.settings().quorum);
+        let (online, first_goes_offline_in) = self.presence.online_or_moving(Some(study.digest), moving);
         let blind_for = time_to_move.checked_sub(self.watch.unbroken_for()).filter(|left| !left.is_zero());
         let notes = study.round().map(|round| self.presence.rounds.notes(round.id())).unwrap_or_default();
         let since_own_failure = Some(self.watch.unbroken_for()).filter(|&since| since < notes.age);

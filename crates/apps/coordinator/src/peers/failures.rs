@@ -1,6 +1,6 @@
 //! When a peer last stopped serving its sites, as far as its reports show.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -17,6 +17,8 @@ pub struct Failures {
 struct Heard {
     /// The peers that were working at their last report, and when that came.
     working: BTreeMap<NodeId, (BootId, Instant)>,
+    /// The peers whose latest call has had neither a prompt answer nor a prompt error.
+    silent: BTreeSet<NodeId>,
     last_failure: Option<Instant>,
 }
 
@@ -40,6 +42,16 @@ impl Failures {
         if heard.working.remove(&peer).is_some() {
             heard.last_failure = Some(Instant::now());
         }
+    }
+
+    pub fn note_silence(&self, peer: NodeId, is_silent: bool) {
+        let silent = &mut self.heard.lock().silent;
+        _ = if is_silent { silent.insert(peer) } else { silent.remove(&peer) };
+    }
+
+    /// Whether some peer may be frozen, so that a site which goes there would wait out a whole poll.
+    pub fn is_any_peer_silent(&self) -> bool {
+        !self.heard.lock().silent.is_empty()
     }
 
     /// The time since the last failure. It is zero while a report is overdue, because a frozen peer is known to have

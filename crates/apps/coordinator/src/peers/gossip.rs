@@ -209,8 +209,16 @@ impl Gossip {
             let (began, mut asking) = (Instant::now(), std::pin::pin!(asking));
             let answer = tokio::select! {
                 biased;
-                answer = &mut asking => answer,
+                answer = &mut asking => {
+                    self.failures.note_silence(peer.id, false);
+                    // The connection was open, so a prompt error means that the peer has closed it. A frozen one would not.
+                    if let (Err(_), Some(last)) = (&answer, self.reports.borrow().get(&peer.id)) {
+                        presence.note_hang_up_of(last.boot_id);
+                    }
+                    answer
+                }
                 () = grow_suspicious(timing) => {
+                    self.failures.note_silence(peer.id, true);
                     self.pass_over(peer.id);
                     asking.await
                 }
@@ -260,6 +268,7 @@ impl Gossip {
             };
             sleep(timing.report_interval()).await;
         }
+        self.failures.note_silence(peer.id, false);
         self.pass_over(peer.id);
     }
 }

@@ -47,6 +47,15 @@ pub struct Polling<'a> {
     awaited_until: Option<Instant>,
 }
 
+/// How long a failed peer's sites count as online, from its last report.
+#[derive(Clone, Copy)]
+pub struct TimeToMove {
+    /// A frozen peer's site waits out its poll before it knows of the failure.
+    pub from_a_silent_peer: Duration,
+    /// A site whose connection is closed moves at once. If it has not come after this long, it had dropped out before.
+    pub after_a_hang_up: Duration,
+}
+
 #[derive(Clone, Copy, Default)]
 struct Seen {
     open_polls: u32,
@@ -62,6 +71,8 @@ struct Seen {
     /// The peer that named it before that one, until its next report. The time of that naming is here if the two were naming
     /// it in turn. A node goes on naming a site that has left it, so the site may be at either.
     also_named_by: Option<(BootId, Option<Instant>)>,
+    /// Whether the peer that named it last has since closed its connections, as a process does when it dies.
+    was_hung_up_on: bool,
     /// The last weight that it has announced.
     weight: Option<u32>,
     /// What its last poll here offered, unless it has hung up since.
@@ -158,10 +169,18 @@ impl Presence {
                     let is_in_turn = seen.also_named_by.is_some_and(|(before, _)| before == peer);
                     seen.also_named_by = Some((other, seen.elsewhere.filter(|_| is_in_turn)));
                 }
-                (seen.elsewhere, seen.named_by) = (Some(now), Some(peer));
+                (seen.elsewhere, seen.named_by, seen.was_hung_up_on) = (Some(now), Some(peer), false);
             }
         }
         for seen in all.values_mut().flatten() {
+            seen.also_named_by.take_if(|(before, _)| *before == peer);
+        }
+    }
+
+    /// Notes that a peer which has just reported has closed its connections.
+    pub fn note_hang_up_of(&self, peer: BootId) {
+        for seen in self.studies.lock().values_mut().flatten() {
+            seen.was_hung_up_on |= seen.named_by == Some(peer);
             seen.also_named_by.take_if(|(before, _)| *before == peer);
         }
     }
@@ -179,21 +198,26 @@ impl Presence {
 
     /// Whether each site is online at any node, by enrolment number.
     pub fn online(&self, study: PolledFor) -> Vec<bool> {
-        self.online_or_moving(study, self.linger).0
+        self.online_or_moving(study, TimeToMove::always(self.linger)).0
     }
 
-    /// The same, but a site that was polling a peer when that fell silent gets `time_to_move` to reach another node.
+    /// The same, but a site that was polling a peer when that failed gets `time_to_move` to reach another node.
     /// The silence is the peer's, and says nothing about the site. It also returns the time until the next site will go
     /// offline, unless that site is heard from.
-    pub fn online_or_moving(&self, study: PolledFor, time_to_move: Duration) -> (Vec<bool>, Duration) {
+    pub fn online_or_moving(&self, study: PolledFor, time_to_move: TimeToMove) -> (Vec<bool>, Duration) {
         let (studies, now, mut soonest) = (self.studies.lock(), Instant::now(), Duration::MAX);
         let mut lately = |seen: &Seen| {
             let was_left_there = seen.named_by.is_some() && seen.elsewhere > seen.began_here;
-            let linger = if was_left_there { time_to_move } else { self.linger };
+            let linger = match was_left_there {
+                true if seen.was_hung_up_on => time_to_move.after_a_hang_up,
+                true => time_to_move.from_a_silent_peer,
+                false => self.linger,
+            };
             let at_the_other =
                 seen.also_named_by.and_then(|(_, at)| at).filter(|&at| Some(at) > seen.began_here);
-            let moving =
-                at_the_other.and_then(|at| time_to_move.checked_sub(now - at)).filter(|left| !left.is_zero());
+            let moving = at_the_other
+                .and_then(|at| time_to_move.from_a_silent_peer.checked_sub(now - at))
+                .filter(|left| !left.is_zero());
             seen.time_left(linger, now).max(moving).inspect(|&left| soonest = soonest.min(left)).is_some()
         };
         let sites = studies.get(&study).into_iter().flatten();
@@ -211,6 +235,12 @@ impl Presence {
 
     fn seen(&self, study: PolledFor, site: u32) -> MappedMutexGuard<'_, Seen> {
         MutexGuard::map(self.studies.lock(), |studies| entry_of(studies.entry(study).or_default(), site))
+    }
+}
+
+impl TimeToMove {
+    pub fn always(time: Duration) -> Self {
+        Self { from_a_silent_peer: time, after_a_hang_up: time }
     }
 }
 
@@ -276,8 +306,11 @@ mod tests {
         drop(presence.polling(None, 3, None));
         presence.seen_elsewhere(restarted, &[]);
         presence.linger = Duration::ZERO;
-        assert_eq!(presence.online_or_moving(None, Duration::MAX).0, [true, false, false, false]);
-        assert_eq!(presence.online_or_moving(None, Duration::ZERO).0, [false; 4]);
+        assert_eq!(
+            presence.online_or_moving(None, TimeToMove::always(Duration::MAX)).0,
+            [true, false, false, false]
+        );
+        assert_eq!(presence.online_or_moving(None, TimeToMove::always(Duration::ZERO)).0, [false; 4]);
     }
 
     #[test]
@@ -288,10 +321,27 @@ mod tests {
             presence.seen_elsewhere(peer, &[(None, unweighed(&[0]))]);
         }
         presence.seen_elsewhere(left, &[]);
-        assert_eq!(presence.online_or_moving(None, Duration::MAX).0, [true]);
-        assert_eq!(presence.online_or_moving(None, Duration::ZERO).0, [false]);
+        assert_eq!(presence.online_or_moving(None, TimeToMove::always(Duration::MAX)).0, [true]);
+        assert_eq!(presence.online_or_moving(None, TimeToMove::always(Duration::ZERO)).0, [false]);
         presence.seen_elsewhere(PEER, &[]);
-        assert_eq!(presence.online_or_moving(None, Duration::MAX).0, [false]);
+        assert_eq!(presence.online_or_moving(None, TimeToMove::always(Duration::MAX)).0, [false]);
+    }
+
+    #[test]
+    fn only_the_sites_of_a_peer_that_has_hung_up_must_move_at_once() {
+        let presence = Presence::new(Timing::default());
+        let frozen = BootId { node: 2, nonce: 0 };
+        presence.seen_elsewhere(PEER, &[(None, unweighed(&[0, 1]))]);
+        presence.note_hang_up_of(PEER);
+        // Site 1 moves to the other peer, which then falls silent.
+        presence.seen_elsewhere(frozen, &[(None, unweighed(&[1, 2]))]);
+        let online = |after_a_hang_up| {
+            presence
+                .online_or_moving(None, TimeToMove { from_a_silent_peer: Duration::MAX, after_a_hang_up })
+                .0
+        };
+        assert_eq!(online(Duration::MAX), [true; 3]);
+        assert_eq!(online(Duration::ZERO), [false, true, true]);
     }
 
     #[test]
