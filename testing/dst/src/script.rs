@@ -4,6 +4,7 @@
 //! the log to show its moment, and then strikes once. The seed still draws the rest, such as the number of nodes.
 
 use clap::ValueEnum;
+use wardround_client::failover::Picker;
 use wardround_identity::Digest;
 use wardround_ledger::{Command, Decision};
 use wardround_protocol::{Event, Operation, RoundId, Stage};
@@ -114,6 +115,10 @@ pub enum Script {
     AggregatorsInAStorm,
     /// Nodes crash, freeze, hang and are cut off while the new cluster forms.
     TroubledFounding,
+    /// As a quick study's sum is proposed, the links of five replicas become so thin that it needs many seconds.
+    ThinLinks,
+    /// With a long time box, a site drops out without a word before it uploads, and then its node crashes.
+    DropoutOfADeadNode,
 }
 
 /// Sites then hold each poll for 20 s.
@@ -130,6 +135,9 @@ const VERDICT_DELAY: Ms = 3_000;
 const FIRST_SNAPSHOTS_TAKEN: Ms = 4_000;
 /// Long enough for a new entry to reach the one disk that works.
 const DISKS_HUNG: Ms = 600;
+
+/// With a time box of 100 s, a leader takes no site for offline until it has served for this long.
+const ALL_SITES_HEARD: Ms = 15_000;
 
 /// Long enough for a wiped replica to start again and be revoked.
 const TRANSFERS_CUT_OFF: Ms = 15_000;
@@ -183,6 +191,22 @@ impl Script {
                     .with_no_sick_node()
             }
             Self::TroubledFounding => Plan { versions: 1, has_sums: false, ..plan },
+            Self::ThinLinks => Plan {
+                nodes: 5,
+                parameters: 20_000,
+                versions: 3,
+                has_sums: false,
+                time_box: LONG_TIME_BOX,
+                ..plan
+            },
+            Self::DropoutOfADeadNode => Plan {
+                time_box: 100_000,
+                inclusion_hundredths: 100,
+                versions: 8,
+                has_sums: false,
+                accepts_changing_sites: true,
+                ..plan
+            },
             Self::WipedDebtor => Plan { lie: Some(Lie::Boost), ..plan },
             Self::LostUpload => Plan { quorum: 4, ..plan },
             Self::UploadsLostInCrashes => Plan { script: Some(self), ..Plan::draw(seed) },
@@ -289,6 +313,7 @@ impl Env {
                 | Script::FalseProofAmongAggregators
                 | Script::AggregatorsInAStorm,
             ) => None,
+            Some(Script::DropoutOfADeadNode) => self.crash_the_node_of_a_dropout(aftermath),
             Some(Script::LostReply) => self.lose_a_reply(),
             Some(Script::UncallableLeader) => self.cut_calls_around_the_leader(),
             Some(Script::FrozenMajority) => self.freeze_a_majority_again_and_again(),
@@ -303,7 +328,7 @@ impl Env {
             ) => self.crash_when_a_lie_is_noticed(aftermath),
             // These strike as a node proposes a batch.
             Some(Script::SlowBatch | Script::SlowBatchAfterAPause) => None,
-            Some(Script::CutOffBatch | Script::CutOffLastBatch) => None,
+            Some(Script::CutOffBatch | Script::CutOffLastBatch | Script::ThinLinks) => None,
             // This strikes as a node unmasks a range.
             Some(Script::FlippedRanges) => None,
             Some(Script::UploadsLostInCrashes | Script::FrozenBase | Script::CheatInAStorm) | None => None,
@@ -314,6 +339,16 @@ impl Env {
     }
 
     // Each of these gives `None` until its moment has come.
+
+    fn crash_the_node_of_a_dropout(&mut self, aftermath: &mut Aftermath) -> Option<()> {
+        let round = self.log.round().filter(|_| self.now >= ALL_SITES_HEARD)?;
+        let site = Some(round).filter(|round| round.stage() == Stage::Upload)?.owing().next()?;
+        let home = Picker::rank_for(site, (0..self.plan.nodes as usize).collect())[0];
+        let site = Party::Site(self.cast.number_of(site)?);
+        self.ailments_mut(site).cut_off = self.now + LONG_TIME_BOX;
+        self.crash(Party::Node(home as u64 + 1), aftermath);
+        Some(())
+    }
 
     fn wipe_a_debtor(&mut self, aftermath: &mut Aftermath) -> Option<()> {
         self.history.events().find(|event| matches!(event, Event::InquestOpened { .. }))?;

@@ -17,6 +17,7 @@ const REVOCATION: Ms = 1_500;
 const PAUSE: Ms = 3_000;
 /// Too short for a node to be passed over.
 const HICCUP: Ms = 700;
+const THIN_BYTES_PER_S: u64 = 80_000;
 
 impl Env {
     pub(crate) fn awaits_a_slow_batch(&self) -> bool {
@@ -38,6 +39,11 @@ impl Env {
         if self.plan.script == Some(Script::RevokedInABatch) {
             self.ambushes.site_to_revoke = Some((site, self.now + 2 * REVOCATION));
             return Some(REVOCATION);
+        }
+        let is_last_sum = batch.sum.is_some() && batch.round >= self.plan.versions;
+        if is_last_sum && self.plan.script.take_if(|it| *it == Script::ThinLinks).is_some() {
+            self.tell(|| format!("FAULT ThinLinks at node {node}"));
+            self.plan.links.node_bytes_per_s = THIN_BYTES_PER_S;
         }
         let leader = self.leader()?;
         let is_due = match self.plan.script? {

@@ -29,8 +29,10 @@ impl Trainer for RandomTrainer {
             if task.privacy.is_some() {
                 env.sites[self.site].trained.remove(&(self.study, task.round));
             }
-            // A liar is quick, so that no round closes without it.
-            if env.lie_of(self.site).is_some() { 1 } else { env.draw(1..longest) }
+            // A liar is quick, so that no round closes without it. Only a quick study's sums go in the log.
+            let is_quick =
+                env.lie_of(self.site).is_some() || env.plan.script == Some(crate::Script::ThinLinks);
+            if is_quick { 1 } else { env.draw(1..longest) }
         });
         tokio::time::sleep(Duration::from_millis(takes)).await;
         env::with(|env| {

@@ -24,6 +24,26 @@ fn the_foundings_that_stalled_need_no_operator() {
 }
 
 #[test]
+fn a_quick_studys_sum_crosses_thin_links_among_five_replicas_without_an_election() {
+    let run = Runner { script: Some(Script::ThinLinks), ..runner(None) }.run(1, true);
+    let count = |words| run.story.iter().filter(|line| line.contains(words)).count();
+    assert!(run.violations.is_empty(), "{:?}", run.violations);
+    assert_eq!(["FAULT ThinLinks", "leads in term", "has stepped aside"].map(count), [1, 1, 0]);
+}
+
+/// The leader does not call this seed's sites to itself, so the script knows their nodes.
+#[test]
+fn a_round_waits_only_seconds_for_a_dropout_whose_node_has_died() {
+    let run = Runner { script: Some(Script::DropoutOfADeadNode), ..runner(None) }.run(0, true);
+    let mut story = run.story.iter();
+    let fault = story.find(|line| line.contains("FAULT DropoutOfADeadNode")).unwrap();
+    let seal = story.find(|line| line.contains(r#""kind":"sealed""#)).unwrap();
+    let second = |line: &str| line.split_whitespace().next().unwrap().parse::<f64>().unwrap();
+    assert!(run.violations.is_empty(), "{:?}", run.violations);
+    assert!(second(seal) - second(fault) < 10.0, "{fault}\n{seal}");
+}
+
+#[test]
 fn a_wiped_site_that_owes_an_answer_does_not_stall_a_study_that_needs_it() {
     assert_finishes_by(Script::WipedDebtor, "site: suspended");
 }
