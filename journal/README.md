@@ -79,6 +79,8 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [A node that half works steps aside](sick-nodes.md)
 - [A review of sick nodes, and ten planted bugs](sick-nodes-review.md)
 - [Counting the rules on sick nodes](sickness-rules.md)
+- [A node's own load is no sickness](own-load.md)
+- [A dead node's sites move at once, so its dropouts are not awaited](hang-ups.md)
 - [Keeping the cohort open](open-cohort.md)
 - [When a round closes](closing-rule.md)
 - [Where the time of a short round goes](late-rounds.md)
@@ -245,6 +247,7 @@ Independent reviews of commit `e623c12` found most of these, and the ids in the 
 - [A site that has lost its upload answers a question that it cannot check](bug-unchecked-question.md)
 - [A slow disk got a punctual site left out](bug-slow-site-disk.md)
 - [A slow link stopped a transfer for good](bug-slow-links.md)
+- [Thin links between replicas stopped the whole cluster](bug-thin-links-stop-the-log.md)
 - [A step that was repeated after a restore showed a new patient's record](bug-repeated-step-shows-records.md)
 - [A stranger could grow the audit log without limit](bug-stranger-flood.md)
 - [A study that ended at its target could deliver a model that missed it](bug-target-missed.md)

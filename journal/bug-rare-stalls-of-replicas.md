@@ -19,9 +19,8 @@ Calls between replicas time out after 30 of the declared round trips, so the log
 We took that back, because it only moves the limit, and makes more common faults slower. By those timers, a leader that can send but not hear would stay for 9 s instead of 1.5, and a failed handover would last 18 s instead of 6.
 No limit serves both. Until a late answer comes, a leader behind a long queue has heard just what a deaf one has. A port of its own would not help Raft either, since the queue is in a router. Links that are often so slow need [their round trip declared](../docs/operations.md#slow-networks).
 
-A simulated run of 0.5.0 stalled in what looks like the same way. It is seed 2,000,000,004, and `five_replicas_on_slow_links_go_on_after_a_storm` was its expected failure. The seed passed on `25da8e66`. We suppose that later fixes only shifted its timing, but have not ruled out that one of them causes the stall. Five replicas and an aggregator had links of 500 kB/s. After the storm, each leader's entries waited 7 to 10 s until it stepped aside, and one round took over 90 s.
-We infer that the sums which travel in a quick study's log entries did not reach five followers within three seconds, and were sent again. We have not shown that. A limit that grows with an append's bytes is the fix left to try.
-On the way to 0.6.0 the seed passed again, and its test now demands that. **No change aimed at this stall, so we take it to be open,** with the seed on another path. We did not find out which change moved it, and have not searched for another seed that stalls.
+A simulated run of 0.5.0, seed 2,000,000,004, stalled on slow links, and we first took it for this bug. Five replicas and an aggregator had links of 500 kB/s. After the storm, each leader's entries waited 7 to 10 s until it stepped aside.
+Those are the signs of [appends that were given up while they still moved](bug-thin-links-stop-the-log.md), which is fixed. The seed had taken another path before that fix, so it cannot confirm this, and a script now forces the case.
 
 `the_log_goes_on_behind_queues_of_four_seconds` in [the replica's `open_bugs.rs`](../crates/io/replica/tests/cluster/open_bugs.rs) is expected to fail.
 
