@@ -875,9 +875,9 @@ components:
         aborts: {oneOf: [{$ref: "#/components/schemas/Aborts"}, {type: "null"}]}
         coverage: {oneOf: [{$ref: "#/components/schemas/Coverage"}, {type: "null"}]}
         failing_sites:
-          description: The sites that are failing now, each as a `SiteFailure` with its `site`. A site is told only of itself.
+          description: The sites that are failing now. A site is told only of itself.
           type: array
-          items: {allOf: [{$ref: "#/components/schemas/SiteFailure"}], required: [site]}
+          items: {type: object, properties: {site: {$ref: "#/components/schemas/Name"}, failure: {$ref: "#/components/schemas/SiteFailure"}}}
         lack_local_tensors: {description: "The sites that withdraw for want of their local tensors", type: array, items: {$ref: "#/components/schemas/Name"}}
         encoding: {$ref: "#/components/schemas/EncodingStatus"}
         target_reached_by: {$ref: "#/components/schemas/MaybeCount"}
@@ -1300,19 +1300,21 @@ components:
         not_after: {$ref: "#/components/schemas/Time"}
     SiteFailure:
       oneOf:
-        - description: The site cannot begin its work for the study.
-          type: object
-          required: [when, cause]
+        - type: object
+          required: [start]
           properties:
-            when: {const: start}
-            cause: {enum: [missing_package, file, memory, gpu, changed_code, not_approved, policy, no_trainer, trainer_failed, agent_stopped]}
-        - description: It has withdrawn from so many rounds since it last delivered. The cause is that of its latest `withdrew` line.
-          type: object
-          required: [when, cause, rounds]
+            start:
+              description: The site cannot begin its work for the study.
+              type: object
+              properties:
+                cause: {enum: [missing_package, file, memory, gpu, changed_code, not_approved, policy, no_trainer, trainer_failed, agent_stopped]}
+        - type: object
+          required: [round]
           properties:
-            when: {const: round}
-            cause: {type: string}
-            rounds: {$ref: "#/components/schemas/Count"}
+            round:
+              description: It has withdrawn from so many rounds since it last delivered. The cause is that of its latest `withdrew` line.
+              type: object
+              properties: {cause: {type: string}, rounds: {$ref: "#/components/schemas/Count"}}
     Participation:
       description: A site's part in the rounds of one study that have ended.
       type: object

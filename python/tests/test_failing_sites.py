@@ -44,7 +44,9 @@ def expect_failing(mishaps: Mishaps, options: str = "", **causes: str) -> None:
 
         def is_known(node=node) -> bool:
             failing = mishaps.operate(f"status --replica {node} {options}")["failing_sites"]
-            return {it["site"]: it["cause"] for it in failing} == causes
+            return {
+                it["site"]: about["cause"] for it in failing for about in it["failure"].values()
+            } == causes
 
         wait_for(is_known, f"node {node} to know {causes} in {mishaps.folder}")
 
@@ -72,7 +74,7 @@ def test_a_trainer_that_cannot_start_shows_its_hospital_and_cause_and_no_text(mi
     release = mishaps.attempt("--version").stdout.split()[1]
     assert f"release {release}" in roster and roster.endswith("the trainer cannot use the GPU\n")
     listed = mishaps.operate("roster list")[1]
-    assert (listed["failure"], listed["release"]) == ({"when": "start", "cause": "file"}, release)
+    assert (listed["failure"], listed["release"]) == ({"start": {"cause": "file"}}, release)
     assert 'wardround_sites_failing{study="test",cause="gpu",site="d"} 1' in failing_in_metrics(mishaps, 1)
     assert 'wardround_sites_failing{study="test",cause="gpu"} 1' in failing_in_metrics(mishaps, 2)
     assert [it["site"] for it in mishaps.run("status --kit b")["failing_sites"]] == ["b"]
@@ -94,9 +96,8 @@ def test_a_site_that_fails_while_rounds_succeed_is_named_and_a_model_cannot_spea
     mishaps.start_agents(*"abcd")
     wait_for(lambda: mishaps.status()["sites_online"] == 4, "the sites")
     wait_for(lambda: mishaps.advance(1) or failing_in_metrics(mishaps, 1), "two withdrawals")
-    [failing] = mishaps.status()["failing_sites"]
-    assert failing == {"site": "d", "when": "round", "cause": "trainer_failed", "rounds": failing["rounds"]}
-    assert failing["rounds"] == len(mishaps.audit("withdrew")) >= 2 and mishaps.status()["version"] >= 2
+    failure = {"round": {"cause": "trainer_failed", "rounds": len(mishaps.audit("withdrew"))}}
+    assert mishaps.status()["failing_sites"] == [{"site": "d", "failure": failure}]
     assert "failing  d: withdrew from" in mishaps.attempt("status --kit operator").stdout
 
     # The trainer has had a model, and now misses a file as it starts. A new state folder changes nothing.
@@ -106,7 +107,7 @@ def test_a_site_that_fails_while_rounds_succeed_is_named_and_a_model_cannot_spea
     mishaps.start_agents("d")
     wait_for(lambda: mishaps.log("d").count("never reached its loop") >= 3, "three failures to start")
     assert "only this: a file" not in mishaps.log("d")
-    once = [{"site": "d", "when": "start", "cause": "trainer_failed"}]
+    once = [{"site": "d", "failure": {"start": {"cause": "trainer_failed"}}}]
     wait_for(lambda: mishaps.status()["failing_sites"] == once, "the one word")
 
     mishaps.write("start-d")
@@ -151,3 +152,24 @@ def test_what_stops_an_agent_before_any_trainer_runs_is_shown_even_if_it_exits(m
     mishaps.approve("a")
     mishaps.start_agents("d")
     expect_failing(mishaps, b="no_trainer", c="missing_package")
+
+
+def test_a_mended_site_is_not_blamed_while_its_mate_fails(mishaps):
+    prepare(mishaps, "abc")
+    mishaps.write("round-a", "raise KeyError")
+    mishaps.start_agents(*"abc")
+    mishaps.operate("study resume")
+    expect_failing(mishaps, a="trainer_failed")
+    mishaps.write("round-b", "task.submit({'w': task.weights['w'] + 9}); raise SystemExit")
+    mishaps.write("round-a")
+    expect_failing(mishaps, b="out_of_range")
+
+
+def test_with_differential_privacy_a_trainers_failure_after_its_start_stays_hidden(mishaps):
+    privacy = {"unit": "hospital", "epsilon": 8, "delta": 1e-6, "clip": 1.0, "uploads": 4}
+    prepare(mishaps, "abc", rounds=4, expected_training_s=1, privacy=privacy)
+    mishaps.write("round-a", "open('start-a', 'w').write('raise MemoryError'); raise KeyError")
+    mishaps.start_agents(*"abc")
+    mishaps.advance(2)
+    wait_for(lambda: mishaps.log("a").count("never reached its loop") >= 2, "two failures to start")
+    assert not mishaps.status()["failing_sites"] and "telling the coordinator" not in mishaps.log("a")

@@ -54,12 +54,11 @@ pub struct AgentReport {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FailingSite {
     pub site: Name,
-    #[serde(flatten)]
     pub failure: SiteFailure,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(tag = "when", rename_all = "snake_case")]
+#[serde(rename_all = "snake_case")]
 pub enum SiteFailure {
     Start {
         cause: StartFailure,

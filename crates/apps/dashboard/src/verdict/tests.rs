@@ -94,7 +94,7 @@ fn each_trouble_raises_its_own_concern_which_the_runbook_explains() {
         (
             |look| {
                 look.status.failing_sites =
-                    from_value(json!([{"site": "f", "when": "start", "cause": "gpu"}])).unwrap()
+                    from_value(json!([{"site": "f", "failure": {"start": {"cause": "gpu"}}}])).unwrap()
             },
             "SiteFailing",
             Level::Warning,
