@@ -118,13 +118,17 @@ impl Study {
         let announced =
             |site: u32| (*weights.get(site as usize)?).map(|it| charter.weight_of(it.into()).min(it));
         let ready = self.ready_sites(roster, now, online);
-        let sites = Vec::from_iter(ready.filter_map(|(name, site)| Some((announced(site)?, name))));
+        let mut sites = Vec::from_iter(ready.filter_map(|(name, site)| Some((announced(site)?, name))));
         if self.is_finished() || sites.len() < self.settings().quorum as usize {
             return None;
         }
-        let needed_cap = charter.needed_cap(sites.iter().map(|&(weight, _)| weight))?;
-        let heaviest = sites.into_iter().max().map(|(_, site)| site.clone());
-        Some(CapWait { heaviest, needed_cap: Some(needed_cap) })
+        sites.sort();
+        let weights = sites.iter().map(|&(weight, _)| weight);
+        charter.needed_cap(weights.clone())?;
+        // A cap that only just suits all these sites would fail again at the first dropout, so it suits any quorum of them.
+        let lightest = weights.clone().take(self.settings().quorum as usize - 1);
+        let needed_cap = charter.needed_cap(lightest.chain(weights.max()));
+        Some(CapWait { heaviest: sites.pop().map(|(_, site)| site.clone()), needed_cap })
     }
 
     /// How long a round stays open for missing sites, if no round could start without them.

@@ -29,6 +29,13 @@ fn no_round_starts_on_lopsided_weights_and_the_study_names_the_highest_cap_that_
 }
 
 #[test]
+fn the_named_cap_also_does_when_only_a_quorum_delivers() {
+    let cap = cap_wait(&Rig::new(), &[100, 100, 2, 3, 4]).unwrap().needed_cap.unwrap();
+    let rig = &mut Rig::signed(INVITED, QUORUM, |charter| charter.max_weight = cap);
+    assert!(saves(rig, &[cap, cap, 2, 3, 4], 0..4));
+}
+
+#[test]
 fn a_cohort_waits_for_the_site_that_balances_it_and_nobody_masks_for_a_lopsided_one() {
     let mut rig = Rig::new();
     rig.play_until(Stage::Deal);
