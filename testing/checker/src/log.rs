@@ -69,9 +69,14 @@ pub enum Event {
     TeamsFormed {
         teams: Vec<Team>,
     },
+    Revised {
+        teams: Option<Vec<Team>>,
+    },
     Invited {
         round: u64,
         base_version: u64,
+        /// The earlier round whose training this one goes on with.
+        training: Option<u64>,
         sites: Vec<String>,
     },
     CohortFormed(Cohort),
@@ -201,6 +206,15 @@ impl Log {
             Event::StudyStarted { digest, .. } => Some(digest.as_str()),
             _ => None,
         })
+    }
+
+    /// Every site that has been in a team with this one, by the line `seq`.
+    pub fn mates_of<'a>(&'a self, site: &'a str, seq: usize) -> impl Iterator<Item = &'a String> {
+        let teams = self.lines[..seq].iter().filter_map(|line| match &line.event {
+            Event::TeamsFormed { teams } | Event::Revised { teams: Some(teams) } => Some(teams),
+            _ => None,
+        });
+        teams.flatten().filter(move |team| team.contains_key(site)).flat_map(Team::keys)
     }
 
     pub fn acceptances(&self) -> impl Iterator<Item = (&Line, &Acceptance)> {

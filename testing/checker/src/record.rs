@@ -25,6 +25,7 @@ pub enum Fact {
     Exchange(Box<Exchange>),
     BeganTraining {
         site: String,
+        round: u64,
         version: u64,
     },
     Trained {

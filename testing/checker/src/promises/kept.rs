@@ -20,7 +20,7 @@ pub fn check(run: &Run, found: &mut Findings) {
 /// Nodes that fail one after another add up, since one that comes back has lost what it held in memory.
 ///
 /// A batch is also voided to leave a site out. If that is for its team's sake, the batch must hold no site of a whole team,
-/// unless a node has failed, which may have lost a parked upload.
+/// unless a node has failed, which may have lost a parked upload, or a mate was shut out after its acceptance.
 fn outlasts_a_minority(run: &Run, rounds: &Rounds, found: &mut Findings) {
     let (mut shut_out, mut of_broken_teams) = (BTreeSet::new(), BTreeSet::new());
     for line in &run.log.lines {
@@ -29,7 +29,10 @@ fn outlasts_a_minority(run: &Run, rounds: &Rounds, found: &mut Findings) {
                 let Some(its_round) = rounds.get(round) else { continue };
                 let all_shut_out = its_round.shut_out(&run.log, line.seq);
                 let named = sites.iter().map(|site| (round, site));
-                shut_out.extend(named.clone().filter(|(_, site)| all_shut_out.contains(site.as_str())));
+                let mates = Vec::from_iter(all_shut_out.iter().flat_map(|it| run.log.mates_of(it, line.seq)));
+                let has_no_place =
+                    |site: &String| all_shut_out.contains(site.as_str()) || mates.contains(&site);
+                shut_out.extend(named.clone().filter(|(_, site)| has_no_place(site)));
                 let standing = BTreeSet::from_iter(its_round.standing(line.seq).map(|upload| &upload.site));
                 if sites.iter().any(|site| !standing.contains(site) || all_shut_out.contains(site.as_str())) {
                     of_broken_teams.extend(named);

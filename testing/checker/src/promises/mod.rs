@@ -1,6 +1,7 @@
 //! A module for each promise. Its rules are named `module.rule`.
 
 mod admission;
+mod again;
 mod backups;
 mod blame;
 mod durability;
@@ -20,7 +21,7 @@ mod weights;
 use crate::Run;
 use crate::findings::Findings;
 
-pub const ALL: [fn(&Run, &mut Findings); 16] = [
+pub const ALL: [fn(&Run, &mut Findings); 17] = [
     quorum::check,
     durability::check,
     versions::check,
@@ -35,6 +36,7 @@ pub const ALL: [fn(&Run, &mut Findings); 16] = [
     backups::check,
     weights::check,
     teams::check,
+    again::check,
     proofs::check,
     blame::check,
 ];

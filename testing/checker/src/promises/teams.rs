@@ -1,5 +1,6 @@
 //! Every sum is over whole teams of at least three sites, and the teams and their weights stay the same.
 //!
+//! A revision may merge teams, add to them and remove leavers, but it parts no two sites that stay.
 //! A study with noise, or one that accepts `changing_sites`, counts whoever delivers.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,6 +27,22 @@ pub fn check(run: &Run, found: &mut Findings) {
                         require!(found, "teams.stay", is_new, "line {seq} gives {site} a second team");
                     }
                 }
+            }
+            Event::Revised { teams: Some(teams) } => {
+                let sites = teams.iter().flat_map(|team| team.keys().map(move |site| (site.as_str(), team)));
+                let mended = BTreeMap::from_iter(sites);
+                for (site, team) in &mended {
+                    require!(found, "teams.of_three", team.len() >= LEAST_SITES, "line {seq} forms {team:?}");
+                    let mut mates = team_of.get(site).into_iter().flat_map(|old| old.keys());
+                    let parted = mates.find(|it| mended.contains_key(it.as_str()) && !team.contains_key(*it));
+                    require!(
+                        found,
+                        "teams.stay",
+                        parted.is_none(),
+                        "line {seq} parts {site} from {parted:?}"
+                    );
+                }
+                team_of = mended;
             }
             Event::Invited { sites, .. } | Event::Sealed { sites, .. } => {
                 let named = BTreeSet::from_iter(sites);

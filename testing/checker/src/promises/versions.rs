@@ -138,7 +138,7 @@ fn readers_go_forward(run: &Run, found: &mut Findings) {
         .map(|(sent_us, party, version, _)| (sent_us, party, version));
     never_go_back(run, beginnings, found);
     let trainings = run.record.iter().filter_map(|entry| match &entry.fact {
-        Fact::BeganTraining { site, version } => Some((entry.at_us, site, *version)),
+        Fact::BeganTraining { site, version, .. } => Some((entry.at_us, site, *version)),
         _ => None,
     });
     never_go_back(run, trainings, found);

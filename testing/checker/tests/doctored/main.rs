@@ -1,5 +1,6 @@
 //! The checker passes an honest record, and each of its rules catches a record doctored to break it.
 
+mod again;
 mod counting;
 mod doctor;
 mod failures;

@@ -6,11 +6,20 @@ use crate::doctor::broken_by;
 
 /// The rules on teams that the honest story breaks if its study has these teams.
 fn broken_with(teams: &[&str], weight: u64) -> Vec<&'static str> {
+    broken_after_revision(teams, None, weight)
+}
+
+/// The same, if a revision then gives it the `mended` teams.
+fn broken_after_revision(teams: &[&str], mended: Option<&[&str]>, weight: u64) -> Vec<&'static str> {
     let team = |sites: &&str| Value::from_iter(sites.chars().map(|site| (site.to_string(), weight)));
     let mut broken = broken_by(|story| {
         story.line(json!({"kind": "study_started"}))["charter"]["body"]["accepted_risks"] = json!([]);
         let formed = json!({"kind": "teams_formed", "teams": Vec::from_iter(teams.iter().map(team))});
         story.insert_above(json!({"kind": "invited"}), formed);
+        if let Some(mended) = mended {
+            let revised = json!({"kind": "revised", "teams": Vec::from_iter(mended.iter().map(team))});
+            story.insert_above(json!({"kind": "invited"}), revised);
+        }
     });
     broken.retain(|rule| rule.starts_with("teams."));
     broken.dedup();
@@ -40,6 +49,12 @@ fn a_pair_is_caught() {
 #[test]
 fn a_site_that_is_sorted_anew_is_caught() {
     assert_eq!(broken_with(&["abc", "abcde", "fgh"], 7), ["teams.stay"]);
+}
+
+#[test]
+fn a_revision_may_merge_teams_but_not_split_one() {
+    assert_eq!(broken_after_revision(&["abc", "dez", "fgh"], Some(&["abcde", "fgh"]), 7), [""; 0]);
+    assert_eq!(broken_after_revision(&["abcdefgh"], Some(&["abcde", "fgh"]), 7), ["teams.stay"]);
 }
 
 #[test]
