@@ -1966,3 +1966,14 @@ No second reader has checked these yet.
 | The solver's histories | Samples change in every study, and half of the uploads are parked | Both change the draws, so a seed is another history now. Seeds 2279, 8747 and 8894 were first played with the old draws, and passed with the fix alone. |
 | `liveness.rs` and its `mixed` search | Each has a twin with teams | The old seeds and draws are unchanged. The twins demand a version whenever the wholly healthy teams are a quorum. |
 | The migration's `the_opened_sum_of_an_aborted_round_stays_on_record` | Restored | It demands the sum's exact sites, none for the study without one, and again the wait for `c` although `d` is online. |
+
+## The simulator's root, and trainings under way
+
+No second reader has checked these yet.
+
+| Test | Change | Why |
+|---|---|---|
+| The checker's `kept.outlasts_minority` | It excuses a batch that holds the mate of a site that was shut out after its acceptance, as it did one that holds the site itself. | That mate's upload cannot be counted, or taken out of its sum. The promise already says so. `outsiders --teams` showed it. |
+| `a_finished_training_is_repeated_also_when_the_retry_invites_other_sites` | Replaced by the two tests in `verdict/trainings.rs`. | They demand the same, and also count trainings that were under way. |
+| `near_misses`, `real_faults` and `soak` | They are again the files of release 0.5.0. | The simulator signs the cap, and knows `unattended`. |
+| `cold_restarts` with `--teams` | Its quorum is 3, not 9. | No safe system could reach 9 there. The run without `--teams` is unchanged. |

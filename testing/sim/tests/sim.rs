@@ -307,6 +307,11 @@ fn events_are_played_however_few_their_sites_but_a_delay_that_the_close_overtake
     assert_eq!(report["violations"], serde_json::json!([]));
     assert_eq!(report["not_run"], serde_json::json!(["site_event[0]: its moment or its target never came"]));
     assert!(!output.status.success());
+    // Its giant outweighs the rest, and every step was held to the mean under the lower cap.
+    assert!(
+        report["notes"].to_string().contains("the root signed a revision with max_samples"),
+        "{report:#}"
+    );
 }
 
 #[test]

@@ -88,6 +88,7 @@ pub async fn play(folder: RunFolder, venue: Venue, settings: toml::Table) -> any
     let played = tokio::select! {
         played = director.run(&mut asks, &mut lines[0], &mut further) => played,
         () = sleep(seconds(limit_s)) => Err(anyhow!("stalled: the study had not finished after {limit_s} s")),
+        Err(error) = inject::root::attend(&stage) => Err(error),
         _ = own_failures::first("the runner") => Err(anyhow!("the run was broken off")),
         never = load.watch() => match never {},
     };
@@ -169,6 +170,7 @@ async fn wind_up(
     let missed = if finished { director.script.missed(scenario.whens(), director.saved) } else { Vec::new() };
     let mut notes = stage.venue.notes(scenario);
     notes.extend(scenario.studies().filter_map(|study| study.note_on_quorum()));
+    notes.extend(stage.all().flat_map(Stage::notes));
     notes.dedup();
     notes.extend(director.script.notes().chain(scenario.garbage.iter().flat_map(|event| event.notes())));
     Outcome {

@@ -60,6 +60,8 @@ pub struct Expect {
     pub max_abs_error_on_zero_tensors: f64,
     pub max_auroc_gap_to_plain_replay: Option<f64>,
     pub no_save_during_fault_in_rounds: Vec<u64>,
+    /// The root signs nothing once the first round has begun.
+    pub unattended: bool,
     pub max_trainings_lost_to_nodes: Option<usize>,
     /// How many times more memory and open files the nodes may hold late in the run than early in it.
     pub max_node_growth: Option<f64>,
@@ -232,6 +234,7 @@ impl Expect {
             max_abs_error_on_zero_tensors: table.amount("max_abs_error_on_zero_tensors")?.unwrap_or(0.0),
             max_auroc_gap_to_plain_replay: table.amount("max_auroc_gap_to_plain_replay")?,
             no_save_during_fault_in_rounds: table.or("no_save_during_fault_in_rounds", Vec::new())?,
+            unattended: table.or("unattended", false)?,
             max_trainings_lost_to_nodes: table.optional("max_trainings_lost_to_nodes")?,
             max_node_growth: table.amount("max_node_growth")?,
             give_up_after_s: table.amount("give_up_after_s")?.unwrap_or(3600.0),

@@ -1,11 +1,14 @@
 //! Plays a scenario with sites counted in fixed teams, as a study does by default.
 
 use toml::{Table, Value};
+use wardround_disclosure::{Form, LEAST_TEAM, Turnout};
 
-use super::{BadScenario, Scenario, parse_toml};
+use super::{BadScenario, GarbageKind, Scenario, Study, parse_toml};
 
 /// Where sites drop out, a team needs all of its own, so a quorum may ask for no more of the invited than this.
 const QUORUM_PERCENT: usize = 60;
+/// A quorum that most rounds would still miss is lowered until only this share of them do, as signing advises.
+const TOLERABLE_MISSES: f64 = 0.05;
 
 /// The same scenario, with `teams = true` in the `[declared]` of each of its studies.
 pub fn with_teams(text: &str) -> Result<String, BadScenario> {
@@ -25,13 +28,32 @@ impl Scenario {
     }
 
     pub(super) fn with_a_quorum_for_teams(mut self) -> Self {
-        let study = &mut self.study;
-        let has_dropouts = self.dropouts.fractions.iter().any(|&(_, fraction)| fraction > 0.0);
-        if self.declared.teams && has_dropouts && study.quorum < study.enrolled {
-            // A sum of fewer sites than a team has is never opened.
-            study.quorum = study.quorum.min((study.invited * QUORUM_PERCENT / 100).max(3));
+        let Study { enrolled, invited, quorum, .. } = &mut self.study;
+        if !self.declared.teams || quorum == enrolled {
+            return self;
+        }
+        let dropouts: f64 = self.dropouts.fractions.iter().map(|&(_, fraction)| fraction).sum();
+        if dropouts > 0.0 {
+            *quorum = (*invited * QUORUM_PERCENT / 100).max(LEAST_TEAM).min(*quorum);
+        }
+        let (sizes, invited) = (Form::Threes.sizes(*enrolled), *invited);
+        let absent = dropouts + self.most_senders_left_out() as f64 / invited as f64;
+        let turnout = Turnout::of(sizes, invited, absent.min(1.0));
+        if turnout.chance_below(self.study.quorum) > 0.5 {
+            self.study.quorum = turnout.highest_quorum(TOLERABLE_MISSES).max(LEAST_TEAM);
         }
         self
+    }
+
+    /// How many senders of garbage deliver nothing that counts in any attempt, at the version that has most of them.
+    fn most_senders_left_out(&self) -> usize {
+        let is_left_out =
+            |kind: &&GarbageKind| !kind.can_be_counted() && **kind >= GarbageKind::ClaimsOtherSitesId;
+        let in_version = |version| {
+            let events = self.garbage.iter().filter(|event| event.when.rounds.include(version, 1));
+            events.map(|event| event.count * event.kinds.iter().filter(is_left_out).count()).sum()
+        };
+        (1..=self.study.rounds).map(in_version).max().unwrap_or(0)
     }
 }
 
@@ -51,6 +73,15 @@ mod tests {
              model.tensors = [{{ name = 'w', shape = [4], dist = 'normal', scale = 1.0 }}]\n{more}\n"
         );
         Scenario::parse(&with_teams(&format!("{study}[[beside]]\n{study}")).unwrap()).unwrap()
+    }
+
+    #[test]
+    fn a_quorum_that_most_rounds_would_still_miss_is_lowered_further() {
+        let senders =
+            "garbage = [{ rounds = [1, 1], kinds = ['endless_body', 'unknown_credential'], count = 6 }]";
+        for more in ["dropouts.mid_upload = 0.2", senders] {
+            assert_eq!(with(18, more).study.quorum, 9);
+        }
     }
 
     #[test]

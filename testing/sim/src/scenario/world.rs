@@ -35,7 +35,7 @@ pub struct Declared {
     pub round_trip: RoundTrip,
     /// Whether sites are counted in teams, as by default. Otherwise they are only if the quorum is all sites.
     pub teams: bool,
-    /// Whether the study accepts the risk of this name. Otherwise it waits if the weights are lopsided.
+    /// Whether the study accepts the risk of this name. Otherwise the root lowers `max_samples` if the weights are lopsided.
     pub dominant_site: bool,
 }
 

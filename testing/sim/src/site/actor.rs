@@ -57,7 +57,7 @@ pub struct State {
     pub forged: BTreeMap<u64, Arc<Forged>>,
     pub newest: Newest,
     /// The round that `part` is for.
-    playing: u64,
+    pub playing: u64,
 }
 
 /// The last of each thing that the agent has sent or heard, for mischief to be made from.
@@ -68,6 +68,8 @@ pub struct Newest {
     pub placement: Option<Arc<Placement>>,
     pub neighbour: Option<Name>,
     pub update: Option<Arc<Update>>,
+    /// The garbage that the trainer played in its last update, which a further attempt may send again.
+    pub trained_as: Option<GarbageKind>,
     /// The start of the upload's body, until it is whole and so becomes `masked`.
     collected: Option<Signing>,
     pub masked: Option<Signing>,
@@ -145,7 +147,7 @@ impl Actor {
             SiteOrder::Play { round, part } if round == state.playing => state.part = part,
             SiteOrder::Play { round, part } => {
                 state.playing = round;
-                (state.part, state.newest.update) = (part, None);
+                state.part = part;
                 let replays = self
                     .host
                     .world

@@ -27,6 +27,8 @@ impl Trainer for Sleeper {
     async fn train(&mut self, task: Task) -> Result<Trained, Failure> {
         let allowed = task.time_allowed(Duration::ZERO);
         let Task { version, round, model, .. } = task;
+        // The task names its training's first round, and the record the attempt in which this site began.
+        let round = round.max(self.0.state.borrow().playing);
         self.0.host.recorder.note(Fact::BeganTraining { site: self.0.name.clone(), round, version });
         let (actor, part) = (self.0.clone(), self.0.state.borrow().part.clone());
         let (training, world) = (seconds(part.training_s), &actor.host.world);
@@ -62,8 +64,8 @@ fn update(actor: &Actor, part: &Part, version: u64, base: Option<&Network>) -> U
         None => {}
     }
     let update = Update::from_iter(update.into_iter().map(Change::Float32));
-    if part.garbage.is_some_and(|kind| kind.is_forged() || kind == GarbageKind::TwoDifferentUpdates) {
-        actor.state.send_modify(|state| state.newest.update = Some(Arc::new(update.clone())));
-    }
+    let is_forged = |kind: GarbageKind| kind.is_forged() || kind == GarbageKind::TwoDifferentUpdates;
+    let kept = part.garbage.is_some_and(is_forged).then(|| Arc::new(update.clone()));
+    actor.state.send_modify(|state| (state.newest.update, state.newest.trained_as) = (kept, part.garbage));
     update
 }

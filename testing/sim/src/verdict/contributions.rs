@@ -88,6 +88,7 @@ impl<'a> Contributions<'a> {
         let boast = accepted.filter(|_| self.boasters.contains(&name));
         let boast = boast.map(|(weight, _)| world.scenario.declared.max_samples.min(*weight));
         let weight = boast.unwrap_or_else(|| world.samples(site) as u32);
+        let weight = saved.weight_cap.map_or(weight, |cap| cap.min(weight));
         Some(Counted { weight, share: 0.0, update })
     }
 

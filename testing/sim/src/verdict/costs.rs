@@ -1,4 +1,4 @@
-//! What each kind of fault cost the studies, in time and in finished training.
+//! What each kind of fault cost the studies, in time and in training.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -8,6 +8,7 @@ use wardround_identity::Name;
 use wardround_protocol::{AbortReason, Event};
 
 use super::timeline::{Timeline, proposed_us};
+use super::trainings::{Fate, Trainings};
 use crate::record::{Entry, Fact};
 
 /// The costs of all faults of one kind.
@@ -108,16 +109,18 @@ impl Costs {
         }
     }
 
-    /// A training that no version counts is charged to a blow that its site suffered in that round, or any invited site
+    /// A training that was repeated, or that finished and is in no version, is charged to a blow that its site suffered in that round, or any invited site
     /// if the round was aborted. Otherwise the nodes' last fault is blamed, unless the round was repeated for its encoding.
     /// The trainings of a site that was convicted are left out, since every study refuses them.
     fn charge_trainings(&mut self, incidents: &[Incident], record: &[Entry], rounds: &BTreeMap<u64, Round>) {
-        for entry in record {
-            let Fact::Trained { site, round } = &entry.fact else { continue };
+        for training in Trainings::of(record).iter() {
+            let site = training.site;
             let is_lost = |round: &&Round| {
-                !self.convicted.contains(site) && round.counted.is_none_or(|sites| !sites.contains(site))
+                let is_left_out = round.counted.is_none_or(|sites| !sites.contains(site));
+                let is_wasted = training.fate != Fate::Kept || training.seconds.is_some() && is_left_out;
+                is_wasted && !self.convicted.contains(site)
             };
-            let Some(round) = rounds.get(round).filter(is_lost) else { continue };
+            let Some(round) = rounds.get(&training.last_round).filter(is_lost) else { continue };
             if let Some(sabotage) = self.sabotage_that_ended(round) {
                 sabotage.trainings_lost += 1;
                 continue;
@@ -224,6 +227,10 @@ mod tests {
         Fact::Fault(Fault::by_hand(FaultAction::Kill, vec![1]))
     }
 
+    fn began() -> Fact {
+        Fact::BeganTraining { site: site_name(0), round: 1, version: 0 }
+    }
+
     fn reboot(site: usize) -> Fact {
         Fact::Struck { site: site_name(site), round: 0, event: String::new(), blow: "reboot".into() }
     }
@@ -243,7 +250,7 @@ mod tests {
     fn an_aborted_round_is_blamed_on_the_nodes_unless_one_of_its_own_sites_was_struck() {
         let lost_to_nodes = |rebooted| {
             let trained = Fact::Trained { site: site_name(0), round: 1 };
-            let record = record([(11, trained), (12, kill()), (13, reboot(rebooted))]);
+            let record = record([(10, began()), (11, trained), (12, kill()), (13, reboot(rebooted))]);
             let timeline = Timeline::of(&record);
             let (invited, mut costs) = ([0, 1].map(site_name), Costs::default());
             let round = Round { during_us: 10_000_000..20_000_000, invited: &invited, ..Round::default() };
@@ -257,7 +264,7 @@ mod tests {
     fn a_conviction_excuses_only_a_round_that_had_sealed_its_site() {
         let lost_to_nodes = |sealed| {
             let trained = Fact::Trained { site: site_name(0), round: 1 };
-            let record = record([(1, reboot(1)), (11, trained), (12, kill())]);
+            let record = record([(1, reboot(1)), (10, began()), (11, trained), (12, kill())]);
             let (timeline, invited) = (Timeline::of(&record), &[0, 1].map(site_name));
             let mut costs = Costs { convicted: [site_name(1)].into(), ..Costs::default() };
             let (during_us, sealed) = (10_000_000..20_000_000, &invited[..sealed]);

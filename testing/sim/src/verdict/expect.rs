@@ -20,7 +20,7 @@ pub fn saved_versions(expect: &Expect, saved: u64) -> Option<String> {
 
 pub fn trainings_lost(expect: &Expect, lost_to_nodes: usize) -> Option<String> {
     let limit = expect.max_trainings_lost_to_nodes.filter(|limit| lost_to_nodes > *limit)?;
-    Some(format!("{lost_to_nodes} finished trainings were lost to the nodes' faults (limit {limit})"))
+    Some(format!("{lost_to_nodes} trainings were lost to the nodes' faults (limit {limit})"))
 }
 
 pub fn node_growth(expect: &Expect, growth: Option<Growth>) -> Option<String> {

@@ -8,9 +8,10 @@ use wardround_protocol::Event;
 use super::records::Records;
 use super::report::{FaultReport, SiteReport, VersionReport};
 use super::timeline::{Outage, Saved, Timeline, proposed_us};
-use super::training::{self, Training};
-use super::waste::{self, Finished};
-use crate::record::{Entry, Exchange, Reply, Request};
+use super::training::Training;
+use super::trainings::{self, Fate, Trainings};
+use super::waste;
+use crate::record::{Exchange, Reply, Request};
 use crate::usage::Usage;
 use crate::world::{World, site_index, site_name};
 
@@ -19,14 +20,17 @@ type Bodies<'a> = BTreeMap<(u64, &'a Name), u64>;
 
 pub fn versions(
     world: &World,
-    record: &[Entry],
+    trainings: &Trainings,
     timeline: &Timeline,
     training: &Training,
     records: &Records,
 ) -> Vec<VersionReport> {
-    let lost = waste::trainings_lost(record, timeline);
-    let longest_s = training::longest_s(record, &timeline.saved);
-    let training_s = |saved: &Saved| longest_s.get(&saved.round).copied().unwrap_or(0.0);
+    let lost = waste::trainings_lost(trainings, timeline);
+    let trained_s = trainings.seconds();
+    let training_s = |saved: &Saved| {
+        saved.sites.iter().filter_map(|site| trained_s.get(&(saved.round, site)).copied()).fold(0.0, f64::max)
+    };
+    let repeated = Vec::from_iter(trainings.iter().filter(|it| it.fate != Fate::Kept));
     let (up, down) = longest_bodies(timeline);
     let bits = |bodies: &Bodies, number: u64, saved: &Saved| {
         let bytes =
@@ -45,6 +49,7 @@ pub fn versions(
         counted: saved.sites.len(),
         training_kept: training.kept(Some(saved.round)),
         training_kept_by_region: training.kept_by_region(Some(saved.round)),
+        trainings_repeated: repeated.iter().filter(|it| it.base_version + 1 == saved.version).count(),
         trainings_lost: lost.iter().filter(|lost| lost.base_version + 1 == saved.version).count(),
         records_counted: records.counted_in(saved.version),
         repeated_rounds: repeats(timeline, Some(saved.version)).values().sum(),
@@ -91,7 +96,7 @@ pub fn last_stall_s(timeline: &Timeline, broke_off_us: Option<u64>) -> f64 {
     broke_off_us.filter(|_| timeline.has_started()).map_or(0.0, stall_s)
 }
 
-pub fn count_by_region(world: &World, trainings: Vec<Finished>) -> BTreeMap<String, usize> {
+pub fn count_by_region(world: &World, trainings: &[&trainings::Training]) -> BTreeMap<String, usize> {
     let mut counts = BTreeMap::new();
     for region in trainings.iter().filter_map(|training| world.region(site_index(training.site)?)) {
         *counts.entry(region.name.clone()).or_default() += 1;

@@ -15,6 +15,7 @@ mod report;
 mod studies;
 mod timeline;
 mod training;
+mod trainings;
 mod variances;
 mod waste;
 
@@ -32,6 +33,7 @@ pub use self::replay::Auroc;
 pub use self::report::{CoordinatorReport, FaultReport, Report, SiteReport, StudyReport, VersionReport};
 use self::timeline::Timeline;
 use self::training::Training;
+use self::trainings::Trainings;
 use crate::flip;
 use crate::folder::RunFolder;
 use crate::record::{self, Entry, Fact};
@@ -80,9 +82,12 @@ fn judge_study(folder: &RunFolder, outcome: &Outcome, costs: &mut Costs) -> anyh
     });
     unmet.extend(auroc.and_then(|auroc| auroc.violation(&world.scenario.expect)));
     let (convicted, framed) = convictions(&timeline, &record);
-    let training = Training::of(&world, &record, &timeline.saved);
+    let trainings = Trainings::of(&record);
+    let lost = waste::trainings_lost(&trainings, &timeline);
+    let (trainings_repeated, trainings_repeated_after_own_restart) = waste::trainings_repeated(&trainings);
+    let training = Training::of(&world, &record, &trainings, &timeline.saved);
     let records = Records::of(&world, &record, &timeline.saved);
-    let versions = figures::versions(&world, &record, &timeline, &training, &records);
+    let versions = figures::versions(&world, &trainings, &timeline, &training, &records);
     costs.add(&record, &timeline, &Vec::from_iter(versions.iter().map(|version| version.overhead_s)));
     let last_stall_s = figures::last_stall_s(&timeline, outcome.broke_off_us);
     let wall_s = versions.iter().map(|version| version.seconds).sum::<f64>() + last_stall_s;
@@ -97,9 +102,10 @@ fn judge_study(folder: &RunFolder, outcome: &Outcome, costs: &mut Costs) -> anyh
         aborted_rounds: timeline.aborted_rounds(),
         repeated_rounds: figures::repeats(&timeline, None),
         clipped_versions: timeline.saved.iter().filter(|saved| saved.clipped_sites > 0).count(),
-        trainings_repeated: waste::trainings_repeated(&record),
-        trainings_lost: waste::trainings_lost(&record, &timeline).len(),
-        trainings_lost_by_region: figures::count_by_region(&world, waste::trainings_lost(&record, &timeline)),
+        trainings_repeated,
+        trainings_repeated_after_own_restart,
+        trainings_lost: lost.len(),
+        trainings_lost_by_region: figures::count_by_region(&world, &lost),
         training_kept: training.kept(None),
         training_kept_by_region: training.kept_by_region(None),
         sums_discarded: waste::sums_discarded(&record, &timeline),

@@ -24,6 +24,8 @@ pub struct Report {
     /// Saved versions in which a site was clipped as an outlier.
     pub clipped_versions: usize,
     pub trainings_repeated: usize,
+    /// Those of them that their own site lost in a restart.
+    pub trainings_repeated_after_own_restart: usize,
     pub trainings_lost: usize,
     pub trainings_lost_by_region: BTreeMap<String, usize>,
     /// `None` unless the trainers can stop early.
@@ -86,6 +88,7 @@ pub struct VersionReport {
     pub counted: usize,
     pub training_kept: Option<f64>,
     pub training_kept_by_region: BTreeMap<String, f64>,
+    pub trainings_repeated: usize,
     /// In the aborted attempts at this version.
     pub trainings_lost: usize,
     pub records_counted: f64,

@@ -30,6 +30,7 @@ pub fn in_one(mut reports: Vec<Report>) -> Report {
         }
         all.clipped_versions += report.clipped_versions;
         all.trainings_repeated += report.trainings_repeated;
+        all.trainings_repeated_after_own_restart += report.trainings_repeated_after_own_restart;
         all.trainings_lost += report.trainings_lost;
         for (region, lost) in report.trainings_lost_by_region {
             *all.trainings_lost_by_region.entry(region).or_default() += lost;

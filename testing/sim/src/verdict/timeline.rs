@@ -22,6 +22,9 @@ pub struct Timeline<'a> {
     /// By version: when the simulator stopped holding it back, and when any client first knew of it.
     started_us: BTreeMap<u64, u64>,
     seen_us: BTreeMap<u64, u64>,
+    /// The `max_samples` of the last revision that was proposed, and of the last that took effect.
+    proposed_cap: Option<u32>,
+    weight_cap: Option<u32>,
     study: Option<Name>,
     next_seq: u64,
 }
@@ -32,6 +35,8 @@ pub struct Saved {
     pub round: u64,
     pub hash: Digest,
     pub sites: Vec<Name>,
+    /// The `max_samples` of the revision in force, if there is one.
+    pub weight_cap: Option<u32>,
     pub clipped_sites: u32,
     pub clip_norm: Option<f32>,
     pub zeroed_variances: u64,
@@ -120,6 +125,11 @@ impl<'a> Timeline<'a> {
         if line.study.is_some() && line.study != self.study {
             return;
         }
+        match &line.event {
+            Event::RevisionProposed { charter, .. } => self.proposed_cap = Some(charter.body.max_weight),
+            Event::Revised { .. } => self.weight_cap = self.proposed_cap,
+            _ => {}
+        }
         if let Event::Saved {
             round, version, hash, sites, clipped_sites, clip_norm, zeroed_variances, ..
         } = line.event.clone()
@@ -130,6 +140,7 @@ impl<'a> Timeline<'a> {
                 round,
                 hash,
                 sites,
+                weight_cap: self.weight_cap,
                 clipped_sites,
                 clip_norm,
                 zeroed_variances: zeroed_variances.unwrap_or(0),

@@ -3,9 +3,8 @@
 use std::collections::BTreeMap;
 use std::iter::Sum;
 
-use wardround_identity::Name;
-
 use super::timeline::Saved;
+use super::trainings::Trainings;
 use crate::record::{Entry, Fact};
 use crate::world::{World, site_index};
 
@@ -27,8 +26,8 @@ struct Seconds {
 
 impl Training {
     /// Empty unless the trainers can stop early.
-    pub fn of(world: &World, record: &[Entry], saved: &[Saved]) -> Self {
-        let (trained_s, mut rows) = (trained_s(record), Vec::new());
+    pub fn of(world: &World, record: &[Entry], trainings: &Trainings, saved: &[Saved]) -> Self {
+        let (trained_s, mut rows) = (trainings.seconds(), Vec::new());
         for entry in record.iter().filter(|_| world.scenario.training.interruptible) {
             let Fact::Attempt { round, training_s, dropouts, .. } = &entry.fact else { continue };
             let Some(saved) = saved.iter().find(|saved| saved.round == *round) else { continue };
@@ -83,35 +82,6 @@ impl Sum for Seconds {
     }
 }
 
-/// By saved round, the longest training among its counted sites. A sleep that ends late has trained no longer than drawn.
-pub fn longest_s(record: &[Entry], saved: &[Saved]) -> BTreeMap<u64, f64> {
-    let trained_s = trained_s(record);
-    let counted = BTreeMap::from_iter(saved.iter().map(|saved| (saved.round, &saved.sites)));
-    let longest = |entry: &Entry| {
-        let Fact::Attempt { round, training_s, .. } = &entry.fact else { return None };
-        let drawn_s = BTreeMap::from_iter(training_s.iter().map(|(site, seconds)| (site, *seconds)));
-        let seconds = |site| Some(trained_s.get(&(*round, site))?.min(*drawn_s.get(site)?));
-        Some((*round, counted.get(round)?.iter().filter_map(seconds).fold(0.0, f64::max)))
-    };
-    record.iter().filter_map(longest).collect()
-}
-
-/// By round and site, how long its last finished training took. A reboot can make a site train twice in a round.
-fn trained_s(record: &[Entry]) -> BTreeMap<(u64, &Name), f64> {
-    let (mut began_us, mut trained_s) = (BTreeMap::new(), BTreeMap::new());
-    for Entry { at_us, fact } in record {
-        match fact {
-            Fact::BeganTraining { site, round, .. } => _ = began_us.insert((*round, site), *at_us),
-            Fact::Trained { site, round } => {
-                let began_us = began_us.get(&(*round, site)).unwrap_or(at_us);
-                trained_s.insert((*round, site), (at_us - began_us) as f64 / 1e6);
-            }
-            _ => {}
-        }
-    }
-    trained_s
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -135,7 +105,7 @@ mod tests {
             record.push(Entry { at_us: seconds * 1_000_000, fact: Fact::Trained { site, round: 1 } });
         }
         let saved = Saved { round: 1, sites: vec![site_name(0), site_name(1)], ..Saved::default() };
-        let training = Training::of(&world, &record, &[saved]);
+        let training = Training::of(&world, &record, &Trainings::of(&record), &[saved]);
         assert_eq!(training.kept(None), Some((4.0 + 7.0) / (4.0 + 10.0 + 6.0)));
         assert_eq!(training.kept(Some(2)), None);
     }

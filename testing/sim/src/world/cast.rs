@@ -44,7 +44,7 @@ impl Cast {
         Self { version, attempt, parts, dropouts, picked: BTreeSet::new() }
     }
 
-    /// Chooses an event's sites, none of which an earlier event has had. `uploaded` is who holds a receipt by now.
+    /// Chooses an event's sites, none of which an earlier event has had. `uploaded` is whose upload is accepted or parked by now.
     pub fn pick(
         &mut self,
         world: &World,

@@ -17,7 +17,8 @@ const TOLERABLE_MISSES: f64 = 0.05;
 pub struct QuorumOutOfReach {
     percent: f64,
     quorum: usize,
-    reachable: usize,
+    /// The highest quorum that rounds would seldom lack.
+    pub reachable: usize,
 }
 
 impl Definition {

@@ -17,8 +17,8 @@ pub struct Attempt<Act> {
     dealt: BTreeSet<usize>,
     finishing: BTreeSet<usize>,
     /// The sites whose uploads are parked or accepted.
-    delivered: BTreeSet<usize>,
-    pub accepted: BTreeSet<usize>,
+    pub delivered: BTreeSet<usize>,
+    accepted: BTreeSet<usize>,
     /// The first site that was let through with its shares of mask keys.
     first_with_mask_keys: Option<usize>,
     releasing: BTreeSet<usize>,

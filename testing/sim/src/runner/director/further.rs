@@ -15,6 +15,7 @@ use super::LONGEST_GATHERING;
 use super::attempt::Attempt;
 use crate::control::{Point, SiteOrder};
 use crate::record::Fact;
+use crate::runner::inject::root;
 use crate::runner::inject::strikes::DROPOUT;
 use crate::runner::processes::sites::{Agents, Ask};
 use crate::runner::stage::Stage;
@@ -80,7 +81,9 @@ impl FurtherStudy {
             if status.sites_online > most_online {
                 (most_online, since) = (status.sites_online, Instant::now());
             }
-            if status.sites_online == status.sites_enrolled || since.elapsed() > LONGEST_GATHERING {
+            let have_come =
+                status.sites_online == status.sites_enrolled || since.elapsed() > LONGEST_GATHERING;
+            if have_come && !root::is_awaited(&status) {
                 return Ok(());
             }
             sleep(BETWEEN_LOOKS).await;

@@ -21,6 +21,7 @@ use self::script::{Act, Script};
 use crate::control::{Point, SiteOrder};
 use crate::record::Fact;
 use crate::runner::inject::faults::Faults;
+use crate::runner::inject::root;
 use crate::runner::inject::strikes::{Blow, Strikes};
 use crate::runner::inject::upkeep::Upkeep;
 use crate::runner::observe::footprints::Footprints;
@@ -262,7 +263,7 @@ impl Director {
                         world,
                         &world.scenario.site_events[index],
                         cast,
-                        &attempt.accepted,
+                        &attempt.delivered,
                     );
                     due.extend(strikes.into_iter().map(Act::Strike));
                 }
@@ -316,6 +317,9 @@ impl Director {
         };
         if status.sites_online > hold.most_online {
             (hold.most_online, *since) = (status.sites_online, Instant::now());
+        }
+        if root::is_awaited(&status) {
+            return Ok(());
         }
         if hold.sites_online
             && status.sites_online < status.sites_enrolled

@@ -9,13 +9,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use parking_lot::Mutex;
 use rayon::prelude::*;
 use wardround_client::Client;
 use wardround_identity::{Approvals, Kit, Membership, Name, NodeAddress, Role, Root, Signed, Terms, Time};
 use wardround_model::Base;
 use wardround_model::Optimizer;
 use wardround_plan::ClipNorm;
-use wardround_protocol::{Definition, NewStudy, Operation, Steering, StudyFile};
+use wardround_protocol::{Charter, Definition, NewStudy, Operation, Steering, StudyFile, StudyFileError};
 
 use self::venue::Venue;
 use self::wiring::Wiring;
@@ -38,6 +39,11 @@ pub struct Stage {
     pub operator: Client,
     pub operator_name: Name,
     pub study: NewStudy<Base>,
+    /// What the first charter was signed from.
+    pub file: StudyFile,
+    /// Those that the root has signed, oldest first.
+    pub revisions: Mutex<Vec<Charter>>,
+    notes: Mutex<Vec<String>>,
 }
 
 /// Sites enrolled by one operation.
@@ -73,8 +79,6 @@ impl Stage {
         let stage_of = |index: usize| -> anyhow::Result<Self> {
             let (world, folder) = (World::of_study(&whole, index), folder.of_study(index));
             let (recorder, study) = (recorder.about(index, &whole), &world.scenario.study);
-            let (replicas, nodes) = (study.replicas, root.nodes.len() as u64);
-            recorder.note(Fact::Founded { root: root.public(), replicas, nodes, quorum: study.quorum });
             fs::create_dir_all(folder.study_folder().join("models"))?;
             fs::write(folder.model(0), world.first_model()?.bytes())?;
             let mut file = study_file(&world, &folder, settings.clone())?;
@@ -85,7 +89,17 @@ impl Stage {
             if index > 0 {
                 file.accepted_risks.insert(wardround_protocol::Risk::SameModel);
             }
-            let Definition { charter, settings, first_model } = file.define(Time::now())?;
+            let written_quorum = file.quorum;
+            let Definition { charter, settings, first_model } = define(&mut file)?;
+            let (replicas, nodes, quorum) = (study.replicas, root.nodes.len() as u64, file.quorum as usize);
+            recorder.note(Fact::Founded { root: root.public(), replicas, nodes, quorum });
+            let note = (file.quorum < written_quorum).then(|| {
+                format!(
+                    "the quorum is {quorum} in place of {written_quorum}, which signing refuses for teams"
+                )
+            });
+            let mut world = world;
+            world.scenario.study.quorum = quorum;
             Ok(Self {
                 further: Vec::new(),
                 operator_name: operator.name(),
@@ -93,6 +107,9 @@ impl Stage {
                     .with_timeout(Duration::from_secs(365 * 24 * 3600))
                     .about(&charter.name),
                 study: NewStudy { charter: root.sign(charter), settings, first_model },
+                file,
+                revisions: Mutex::default(),
+                notes: Vec::from_iter(note).into(),
                 recorder,
                 world,
                 folder,
@@ -119,6 +136,21 @@ impl Stage {
         &self.study.charter.body.name
     }
 
+    /// The last that the root has signed, whether or not it is in force.
+    pub fn latest_charter(&self) -> Charter {
+        self.revisions.lock().last().unwrap_or(&self.study.charter.body).clone()
+    }
+
+    /// Adds a line to the report's `notes`.
+    pub fn note(&self, note: String) {
+        tracing::info!("{note}");
+        self.notes.lock().push(note);
+    }
+
+    pub fn notes(&self) -> Vec<String> {
+        self.notes.lock().clone()
+    }
+
     /// Founds the cluster, enrols the sites and starts the studies, each paused before its first round.
     pub async fn open_studies(&self) -> anyhow::Result<()> {
         self.operator.found().await?;
@@ -139,8 +171,12 @@ impl Stage {
         let mut kit = self.root.kit(site_name(site), Role::Site, &Terms { region, ..Terms::default() });
         kit.nodes = self.wiring.for_site(site);
         kit.save_unsynced(self.folder.kit(&kit.name()))?;
-        for charter in self.of_site(site).map(|stage| &stage.study.charter.body) {
-            Approvals::in_kit(self.folder.kit(&kit.name())).add_unsynced(&charter.name, charter.digest())?;
+        let approvals = Approvals::in_kit(self.folder.kit(&kit.name()));
+        for stage in self.of_site(site) {
+            approvals.add_unsynced(stage.name(), stage.study.charter.body.digest())?;
+            for revision in stage.revisions.lock().iter() {
+                approvals.add_terms(stage.name(), revision.digest(), revision.terms_digest(), None)?;
+            }
         }
         Ok(kit.membership())
     }
@@ -166,6 +202,17 @@ impl Stage {
         let result = self.operator.operate(&operation).await;
         exchange.end(&result, |()| Reply::Done);
         result.context("the coordinator turned the operator down")
+    }
+}
+
+/// If signing refuses a quorum that teams would seldom reach, the root takes the one that the refusal names.
+fn define(file: &mut StudyFile) -> Result<Definition, StudyFileError> {
+    match file.define(Time::now()) {
+        Err(StudyFileError::QuorumOutOfReach(refusal)) => {
+            file.quorum = refusal.reachable as u32;
+            file.define(Time::now())
+        }
+        defined => defined,
     }
 }
 

@@ -95,7 +95,7 @@ impl Link for Watched {
     async fn offer(&self, upload: &Signed<Upload>) -> Result<Offer, Error> {
         self.actor.until(|state| state.caught != Some(upload.body.round)).await;
         self.actor.state.send_modify(|state| _ = state.offered.insert(upload.body.round, upload.clone()));
-        let garbage = self.actor.state.borrow().part.garbage;
+        let garbage = self.actor.state.borrow().newest.trained_as;
         garbage.iter().for_each(|kind| mischief::note_encoded(&self.actor, &upload.body, kind.factor()));
         if self.actor.state.borrow().withholds_upload() {
             return Ok(Offer::SendFrom(self.actor.state.borrow().collected_bytes(&upload.body)));

@@ -154,14 +154,20 @@ fn summary(report: &Report) -> String {
     lines.extend(report.versions.last().map(|VersionReport { version, bits_up, bits_down, .. }| {
         format!("version {version} took {bits_up:.1} bits up and {bits_down:.1} down for each parameter")
     }));
+    lines.extend(slowest_versions(&report.versions));
     lines.extend(
         report.repeated_rounds.iter().map(|(cause, rounds)| format!("{rounds} rounds repeated: {cause}")),
+    );
+    let (repeated, own) = (report.trainings_repeated, report.trainings_repeated_after_own_restart);
+    lines.extend(
+        (repeated > 0)
+            .then(|| format!("{repeated} trainings repeated, {own} after their own site's restart")),
     );
     lines.extend(report.training_kept.map(|kept| format!("{:.0}% of the training was kept", 100.0 * kept)));
     for (kind, KindCost { faults, median_s, worst_s, trainings_lost }) in &report.fault_costs {
         lines.push(format!(
             "{kind}, {faults} times: cost {median_s:.1} s in the median and {worst_s:.1} s at worst, and \
-             {trainings_lost} finished trainings"
+             {trainings_lost} trainings"
         ));
     }
     lines.extend(report.node_growth.map(|growth| growth.to_string()));
@@ -172,4 +178,16 @@ fn summary(report: &Report) -> String {
         report.unconfirmed.iter().map(|item| format!("unconfirmed, since the simulator failed: {item}")),
     );
     lines.join("\n")
+}
+
+/// Only for a run that is long enough to have a slowest 1%.
+fn slowest_versions(versions: &[VersionReport]) -> Option<String> {
+    let mut seconds = Vec::from_iter(versions.iter().map(|version| version.overhead_s));
+    seconds.sort_by(|a, b| b.total_cmp(a));
+    let slowest = seconds[(seconds.len() / 100).checked_sub(1)?];
+    let (median, worst) = (seconds[seconds.len() / 2], seconds[0]);
+    Some(format!(
+        "beyond its training, a version took {median:.2} s in the median, {slowest:.2} s or more in the slowest 1%, and \
+         {worst:.2} s at worst"
+    ))
 }

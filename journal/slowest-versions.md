@@ -1,0 +1,1 @@
+# Restarts and the slowest versions
