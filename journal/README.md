@@ -98,6 +98,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [The chunk store under real power cuts](real-power-cuts.md)
 - [Uploads and batches as chunks](streamed-uploads.md)
 - [Aggregators take uploads](aggregators-take-uploads.md)
+- [Aggregators take whole teams](aggregators-take-whole-teams.md)
 - [A small study beside a large one](beside-a-large-study.md)
 - [Full disks, and deleting versions](full-disks.md)
 - [A whole pretrained model as an example](vit-example.md)
@@ -177,6 +178,8 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [The simulator: making a fault hit its moment](simulator.md)
 - [Random worlds and long studies](long-runs.md)
 - [The soak test](soak.md)
+- [Restarts and the slowest versions](slowest-versions.md)
+- [Scenarios keep their meaning under teams and signed weights](scenarios-keep-their-meaning.md)
 - [The first deterministic simulation modelled the shells, and kept the cryptography real](deterministic-simulation.md)
 - [The deterministic simulation runs the real node and the real agent](simulating-the-real-node.md)
 - [Closing the blind spots of the tests](blind-spots.md)

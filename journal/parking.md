@@ -16,7 +16,7 @@ A node that has verified an upload logs `Command::Park`, and adds the upload to 
 | What if the parking node has died since? | A mate counts only while a working node reports its hash. Once one of a team is accepted, the rest follow. | The log alone, which would accept the mates of a lost upload. |
 | Is a parked upload synced or copied? | No. Nothing is promised before the receipt, and its site sends it again. A stopping node hands it on like any upload under way. | A copy doubles the bytes between nodes, to spare one transfer after a rare death. |
 | What if the disk is full? | The upload is added at once, as before. So are all parked ones when an offer finds no room. | Waiting, which deadlocks when parked uploads take the room that their mates need. |
-| Aggregators | They take no uploads of a round that parks. | Having them take whole teams, which is not built. |
+| Aggregators | [They take whole teams](aggregators-take-whole-teams.md), which was built later. | Sending every site to the replicas, as at first. |
 
 A round parks only if it invites several teams. An upload that is stored as a batch by itself is not parked, unless its copies lag, since it then goes into a sum.
 
@@ -46,4 +46,4 @@ In that run's first two rounds, the seal came within about a second of both the 
 - `LeaveOut` still voids other teams' uploads in three cases. A parked upload is lost together with its site after a mate was accepted. A site withdraws or is revoked between its team's release and its own acceptance, which a hostile site could aim for. Or a disk was too full to park.
 - In a small round with several teams, parking adds one commit before the batch. Its cost was not measured.
 - The simulator's moment `uploads:N` now counts parked uploads too. It holds back the uploads that could complete a quorum, so N receipts might never have come.
-- Of 15 fault scenarios played with `--teams`, ten pass. Signing refuses the quorum of `waiting_uploads`. `every_fault`, `several_studies`, `outsiders` and `cold_restarts` were cut off after 120 s on a crowded machine, and have no verdict. The last saved no version, and its one round took 113 s to abort, which is not explained.
+- Of 15 fault scenarios played with `--teams`, ten passed at once. [The other five](scenarios-keep-their-meaning.md) are explained.

@@ -2,6 +2,7 @@
 //!
 //! Each of them has a field `study`, which is the [digest of the study's charter](Charter::digest).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -65,6 +66,14 @@ pub struct Invitation {
 impl Invitation {
     pub fn counting(&self) -> Counting<'_> {
         Counting(self.charter.body.has_teams().then_some(&self.teams))
+    }
+
+    /// Which of the cluster's `nodes` is to take the uploads of this site's team, if the round has several teams. An
+    /// aggregator can add up only whole teams, so they go round the nodes in turn.
+    pub fn node_for_team_of(&self, site: &Name, nodes: &BTreeSet<u64>) -> Option<u64> {
+        let teams = Vec::from_iter(self.teams.iter().filter(|team| team.size() > 1));
+        let turn = teams.iter().position(|team| team.0.contains_key(site)).filter(|_| teams.len() > 1)?;
+        nodes.iter().rev().cycle().nth(turn).copied()
     }
 
     /// How many saved rounds lie between the study's first model and `base`. A step that is repeated after a restore has

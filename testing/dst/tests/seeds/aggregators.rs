@@ -76,6 +76,20 @@ fn every_promise_holds_with_aggregators_amid_random_storms() {
     assert!(summary.coverage.seeds_reaching(FALSE_SUM) > 0, "{summary}");
 }
 
+#[test]
+fn aggregators_take_the_uploads_of_several_teams_amid_random_storms() {
+    let runner = Runner { script: Some(Script::AggregatorsInAStorm), ..runner(None) };
+    let has_several_teams =
+        |&seed: &u64| Plan::draw(seed).sites >= 6 && !Plan::has_noise(seed) && !Plan::has_sums(seed);
+    let seeds = (Plan::FIRST_SEED_WITH_TEAMS..).filter(has_several_teams).take(SEEDS as usize);
+    let summary = runner.sweep(seeds, threads());
+    assert!(summary.failures.is_empty(), "{summary}");
+    for path in ["upload: parked", "aggregator: added several uploads", "aggregator: its sum joined a batch"]
+    {
+        assert!(summary.coverage.seeds_reaching(path) >= SEEDS / 2, "{path}:\n{summary}");
+    }
+}
+
 /// Only one side of such an upload is opened, so an aggregator could spoil the other unseen.
 #[test]
 fn an_aggregator_takes_no_noised_upload() {

@@ -17,7 +17,7 @@ use wardround_protocol::{Checkpoint, OFFER_HOLD, Offer, Receipt, Refusal, Upload
 
 use super::call::Call;
 use super::failure::{Failure, Reply};
-use crate::intake::parking::Parking;
+use crate::intake::parking::{Parking, is_for_the_team};
 use crate::intake::slot::{Ending, Interrupted, Size, Slot};
 use crate::intake::staging::Staging;
 use crate::intake::store::key_of;
@@ -46,7 +46,7 @@ pub async fn offer(
     note_uploading(&call, &presence, &upload.body);
     let parking = Parking { log: &call.log, gossip: &gossip, intake: &intake };
     let mut admission = admit(&call, &upload).await?;
-    if parking.holds(&upload.body) && !call.is_at_an_aggregator() {
+    if parking.holds(&upload.body) {
         let held =
             unless_cut_off(&call.log, timeout(OFFER_HOLD, parking.until_unparked(&upload.body))).await?;
         admission = admit(&call, &upload).await?;
@@ -240,6 +240,7 @@ async fn may_relay(call: &Call, intake: &Intake, gossip: &Gossip, upload: &Uploa
         gossip.is_about_to_be_judged(&upload.hash) || !gossip.copies_of(&key_of(upload)).is_empty();
     Ok(!has_begun
         && !intake.relays.has_turned_away(upload)
+        && is_for_the_team(&call.log.ledger(), call.log.boot_id.node, upload)
         && relay::is_allowed(&call.log.ledger(), call.log.boot_id.node, upload.round_id(), &format))
 }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tokio::time::sleep;
 use tracing::{debug, warn};
 use wardround_identity::{Digest, Name};
-use wardround_ledger::{Admission, Command, Outcome, Verdict};
+use wardround_ledger::{Admission, Command, Ledger, NodeId, Outcome, Round, Verdict};
 use wardround_net::blocking;
 use wardround_protocol::Upload;
 
@@ -29,6 +29,8 @@ enum Next {
     Add,
     TellTheLog,
     Wait,
+    /// The cluster's nodes have changed, and its team no longer meets at this aggregator.
+    TurnAway,
     /// The round does not want it any more.
     Close,
 }
@@ -83,8 +85,9 @@ impl Parking<'_> {
             match self.next(upload) {
                 Next::Add => return,
                 Next::Close => return self.intake.staging.close(slot, Verdict::Again),
+                Next::TurnAway => return self.intake.turn_away(slot),
                 Next::TellTheLog => {
-                    if self.log.insist(Command::Park(upload.clone())).await != Outcome::Done {
+                    if self.log.insist(Command::Park(slot.upload.clone())).await != Outcome::Done {
                         sleep(self.log.timing.retry_pause()).await;
                     }
                 }
@@ -107,6 +110,10 @@ impl Parking<'_> {
         };
         if !is_welcome(self.log, upload) {
             return Next::Close;
+        }
+        if self.log.is_an_aggregator() && !is_for_the_team(&self.log.ledger(), self.log.boot_id.node, upload)
+        {
+            return Next::TurnAway;
         }
         let lacks_room = staging.rooms.lacks().iter().any(|(round, _)| *round == id);
         match self.log.ledger().open_round(id) {
@@ -137,6 +144,17 @@ impl Parking<'_> {
         }
         moved.is_ok()
     }
+}
+
+/// Whether this site's team is to meet at this aggregator, or need not meet.
+///
+/// No node believes that an aggregator holds an upload, so mates that were parked at two would wait for
+/// each other in vain. A mate at a replica is added as soon as the aggregator's part of the team is accepted.
+pub fn is_for_the_team(ledger: &Ledger, aggregator: NodeId, upload: &Upload) -> bool {
+    let config = ledger.cluster_config();
+    let nodes = &config.replicas | &config.aggregators;
+    let meeting = |round: &Round| round.invitation().node_for_team_of(&upload.site, &nodes);
+    ledger.open_round(upload.round_id()).and_then(meeting).is_none_or(|node| node == aggregator)
 }
 
 fn is_welcome(log: &LogView, upload: &Upload) -> bool {

@@ -100,29 +100,28 @@ impl<L: Link> Uploader<L> {
         let mut may_skip_offer = is_new && self.nodes.is_at_the_leader();
         let mut stopwatch = Some(stopwatch);
         // The wait for the site's mates says nothing about its link.
-        let mut note_arrival = || {
-            stopwatch.take().into_iter().for_each(|it| self.nodes.note_upload_time(it.arrived()));
-            self.nodes.note_delivery(round);
-        };
+        let mut note_arrival =
+            || stopwatch.take().map(|it| self.nodes.note_upload_time(it.arrived())).is_some();
         loop {
             match self.attempt(&mut route, closed, std::mem::take(&mut may_skip_offer)).await? {
                 None => continue,
                 // An aggregator has the cluster key, so it could sign any receipt. The verdict must come from a replica.
-                Some(Ending::Accepted(_) | Ending::Parked | Ending::Refused(_))
-                    if route.leave_aggregator() =>
-                {
+                Some(Ending::Accepted(_) | Ending::Refused(_)) if route.leave_aggregator() => {
                     continue;
                 }
                 Some(Ending::Parked) => {
-                    if self.nodes.last_delivery() != round {
+                    if note_arrival() {
                         info!(round, "the update has arrived, and waits for those of this site's team");
                     }
-                    note_arrival();
+                    if !route.is_at_an_aggregator() {
+                        self.nodes.note_delivery(round);
+                    }
                     continue;
                 }
                 Some(Ending::Accepted(receipt)) => match self.receipts.verify(*receipt, upload) {
                     Ok(receipt) => {
                         note_arrival();
+                        self.nodes.note_delivery(round);
                         info!(round, "the update was accepted");
                         return self.receipts.keep(receipt).await.map(|()| None);
                     }
@@ -139,6 +138,9 @@ impl<L: Link> Uploader<L> {
                 }
                 Some(Ending::Refused(why)) => {
                     info!(round, "the update was refused: {why}");
+                    if why == Refusal::LeftOut && self.all_sent.load(Relaxed) {
+                        self.nodes.note_delivery(round);
+                    }
                     return Ok(None);
                 }
                 Some(Ending::BytesLost) if closed.is_cancelled() => return Ok(None),

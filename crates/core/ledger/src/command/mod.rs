@@ -149,7 +149,7 @@ pub enum Command {
         members: Vec<crate::KitRevocation>,
     },
     /// A node has verified this upload, and keeps it out of its sums until the site's mates have delivered too.
-    Park(Upload),
+    Park(Signed<Upload>),
     /// `storing_nodes` have this archive of signed code on disk. From here on a charter may name it.
     KeepCode {
         code: Digest,
@@ -170,7 +170,7 @@ impl Command {
         match self {
             Self::Site { message, .. } => Some(message.round_id().study),
             Self::Batch(Batch { study, .. })
-            | Self::Park(Upload { study, .. })
+            | Self::Park(Signed { body: Upload { study, .. }, .. })
             | Self::Stored { study, .. }
             | Self::Examined { study, .. }
             | Self::Decide { study, .. } => Some(*study),

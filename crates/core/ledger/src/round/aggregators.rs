@@ -33,13 +33,14 @@ impl Entry {
 
                 may_pass_through_aggregator(message, shares, key)
             }
+            // A lie only keeps that site's team out. No replica adds a mate's upload on an aggregator's word.
+            Command::Park(upload) => upload.verify(&key_of(&upload.body.site)?).is_ok(),
             Command::Checkpoint => true,
             Command::StartStudy { .. }
             | Command::Operate { .. }
             | Command::Examined { .. }
             | Command::FalseProof { .. }
             | Command::Batch(_)
-            | Command::Park(_)
             | Command::Stored { .. }
             | Command::Refuse { .. }
             | Command::Decide { .. }

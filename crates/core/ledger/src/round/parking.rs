@@ -65,9 +65,13 @@ impl Round {
     }
 
     /// Called just before the seal. These uploads stay masked, like those that come too late.
+    ///
+    /// A team whose uploads are all parked is late, and not left out. So its sites can tell that their node has held them up.
     pub(super) fn leave_out_parked(&mut self, audit: &mut Audit) {
         let parked = self.intake().into_iter().flat_map(|intake| intake.parked.keys());
-        let sites = Vec::from_iter(parked.filter(|site| self.has_delivered(site)).cloned());
+        let sites = Vec::from_iter(
+            parked.filter(|site| self.has_delivered(site) && self.waits_for_a_mate(site)).cloned(),
+        );
         if let Phase::Upload(intake) = &mut self.phase
             && !sites.is_empty()
         {

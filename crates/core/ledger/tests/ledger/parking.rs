@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use wardround_fixtures::CurrentStudy;
-use wardround_ledger::{Command, Decision, Outcome};
+use wardround_ledger::{Command, Decision, Entry, Outcome};
 use wardround_protocol::{AbortReason, Event, Refusal, Settings, Stage, Steering, Work};
 
 use crate::rig::*;
@@ -19,7 +19,7 @@ fn uploading(quorum: usize) -> Rig {
 
 fn park(rig: &mut Rig, sites: impl IntoIterator<Item = usize>) {
     for site in sites {
-        assert_eq!(rig.apply(Command::Park(rig.upload(site, |_| {}).body)), Outcome::Done);
+        assert_eq!(rig.apply(Command::Park(rig.upload(site, |_| {}))), Outcome::Done);
     }
 }
 
@@ -44,7 +44,7 @@ fn an_upload_is_added_once_nodes_hold_all_its_mates_or_one_is_accepted() {
     assert_eq!([may_add(&rig, 0, true), may_add(&rig, 0, false)], [true, false]);
     rig.accept([1]);
     assert!(may_add(&rig, 0, false));
-    assert_eq!(rig.apply(Command::Park(rig.upload(1, |_| {}).body)), Outcome::NoOp);
+    assert_eq!(rig.apply(Command::Park(rig.upload(1, |_| {}))), Outcome::NoOp);
 }
 
 #[test]
@@ -62,6 +62,26 @@ fn the_seal_leaves_parked_uploads_out_and_voids_nothing() {
     let missed = [3, 4].map(|site| rig.ledger.study().unwrap().participation(&name(site)).left_out_in_a_row);
     assert_eq!(missed, [0, 1]);
     assert_eq!(flaw_in_the_log(&mut rig), None);
+}
+
+#[test]
+fn a_team_that_its_node_has_parked_whole_and_never_added_is_late() {
+    let mut rig = uploading(6);
+    park(&mut rig, 0..3);
+    rig.accept(3..12);
+    rig.seal();
+    assert_eq!(rig.ledger.admit(&rig.upload(0, |_| {}), rig.now), Err(Refusal::Late));
+}
+
+#[test]
+fn an_aggregator_may_park_only_what_the_site_has_signed() {
+    let rig = uploading(6);
+    let key_of = |site: &_| Some(rig.ledger.roster().get(site)?.membership.body.key);
+    let passes =
+        |upload| Entry::new(rig.now, Command::Park(upload)).heard_from_aggregator(4, key_of).is_some();
+    let mut forged = rig.upload(0, |_| {});
+    forged.body.hash = rig.upload(1, |_| {}).body.context;
+    assert_eq!([rig.upload(0, |_| {}), forged].map(passes), [true, false]);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use parking_lot::Mutex;
 use wardround_identity::{Kit, NodeAddress, Role};
 use wardround_net::blocking;
-use wardround_protocol::ClusterConfig;
+use wardround_protocol::{ClusterConfig, Invitation};
 
 use super::link::Link;
 use super::picker::Picker;
@@ -67,6 +67,16 @@ impl<L: Link> Addresses<L> {
             .filter(|((node, _), _)| *node == id)
             .map(|(_, &index)| index)
             .collect()
+    }
+
+    /// Where the site's team is to upload, if the cluster has aggregators.
+    pub fn node_for_team(&self, invitation: &Invitation) -> Option<usize> {
+        let book = self.book.lock();
+        book.nodes.iter().find(|node| !node.voter)?;
+        let id = invitation
+            .node_for_team_of(&self.kit.name(), &book.nodes.iter().map(|node| node.id).collect())?;
+        let node = book.nodes.iter().find(|node| node.id == id)?;
+        book.indexes.get(&(id, node.url.clone())).copied()
     }
 
     pub fn is_aggregator(&self, node: usize) -> bool {

@@ -38,7 +38,7 @@ impl<L: Link> Nodes<L> {
         }
     }
 
-    /// Notes that a replica has accepted or parked the site's upload in this round.
+    /// Notes that a replica has accepted or parked the site's upload in this round, or has left it out for a mate's sake.
     pub fn note_delivery(&self, round: u64) {
         self.learned().last_delivery = round;
     }

@@ -13,12 +13,14 @@ pub struct Picker {
     advised: Option<usize>,
     /// The replica that a site prefers while it distrusts its aggregator.
     refuge: Option<usize>,
+    /// The node at which the site's team meets, in a cluster with aggregators.
+    meeting: Option<usize>,
 }
 
 impl Picker {
     /// A picker that starts at the first node of `ranking`, or `None` if there are no nodes.
     pub fn new(ranking: Vec<usize>) -> Option<Self> {
-        Some(Self { current: *ranking.first()?, ranking, advised: None, refuge: None })
+        Some(Self { current: *ranking.first()?, ranking, advised: None, refuge: None, meeting: None })
     }
 
     /// Puts `nodes` in an order that depends on the caller's name. Many callers then spread evenly over the nodes, and
@@ -42,7 +44,17 @@ impl Picker {
 
     /// The node that the caller would use if all were healthy.
     pub fn first_choice(&self) -> usize {
-        self.advised().or(self.refuge()).unwrap_or(self.ranking[0])
+        self.named_choice().unwrap_or(self.ranking[0])
+    }
+
+    /// The first choice, if that is not simply the first of the ranking.
+    pub fn named_choice(&self) -> Option<usize> {
+        self.advised().or(self.refuge()).or(self.meeting.filter(|node| self.ranking.contains(node)))
+    }
+
+    /// Returns whether that is news.
+    pub fn meet_team_at(&mut self, node: Option<usize>) -> bool {
+        std::mem::replace(&mut self.meeting, node) != node
     }
 
     pub fn refuge(&self) -> Option<usize> {

@@ -37,6 +37,8 @@ impl<L: Link> Nodes<L> {
                     if let Some(SiteEvent::Invited(invitation)) = site_events.events.first() {
                         self.learned().enclosed =
                             site_events.model.take().map(|it| (invitation.base.number, it));
+                        let meeting = self.addresses.node_for_team(invitation);
+                        self.picker.send_if_modified(|picker| picker.meet_team_at(meeting));
                     }
                     self.polls.cluster_config_revision.send_replace(site_events.cluster_config_revision);
                     self.note_answer();

@@ -187,6 +187,10 @@ impl<'a, L: Link> Route<'a, L> {
         moves
     }
 
+    pub fn is_at_an_aggregator(&self) -> bool {
+        self.nodes.addresses.is_aggregator(self.here.node)
+    }
+
     /// The link that the next attempt takes.
     pub fn link(&self) -> &L {
         self.nodes.link(self.here.node)

@@ -44,15 +44,15 @@ async fn renew_at_half_life(nodes: &Nodes<impl Link>) -> ShutOut {
 }
 
 /// Returns to the site's first choice of node once that answers again. Otherwise each failure would leave the nodes'
-/// load more uneven. A leader that is newly advised is tried at once, and after that as rarely as any other.
+/// load more uneven. A newly advised leader, or a team's new node, is tried at once, and after that as rarely as any other.
 async fn fail_back(nodes: &Nodes<impl Link>) -> ! {
     let mut tried = None;
     loop {
         let is_newly_advised =
-            move |picker: &Picker| picker.advised().is_some_and(|node| Some(node) != tried);
+            move |picker: &Picker| picker.named_choice().is_some_and(|node| Some(node) != tried);
         nodes.until(|picker| picker.current() != picker.first_choice() || is_newly_advised(picker)).await;
         _ = timeout(jittered(nodes.timing.outage()), nodes.until(is_newly_advised)).await;
-        tried = nodes.picker().advised().or(tried);
+        tried = nodes.picker().named_choice().or(tried);
         let first_choice = nodes.picker().first_choice();
         if first_choice != nodes.current() && nodes.is_alive(first_choice).await {
             nodes.fail_back_to(first_choice);

@@ -52,7 +52,7 @@ struct Parts {
 /// Whether this aggregator may take the round's uploads.
 ///
 /// It takes none with differential privacy. Only one side of those is opened, and spoiling the other would let it choose
-/// the noise. And it takes none that would be [parked](super::parking), which only replicas do.
+/// the noise.
 pub fn is_allowed(ledger: &Ledger, aggregator: NodeId, round: RoundId, format: &UploadFormat) -> bool {
     let Some((study, open)) = ledger.studies().get(round.study).zip(ledger.open_round(round)) else {
         return false;
@@ -61,7 +61,6 @@ pub fn is_allowed(ledger: &Ledger, aggregator: NodeId, round: RoundId, format: &
     config.aggregators.contains(&aggregator)
         && !study.has_barred(aggregator)
         && study.charter.body.privacy.is_none()
-        && !open.parks_uploads()
         && suits_aggregators(format.body_bytes(1) as usize, open.invited(), config.replicas.len())
         && head_bytes_of(format, format.trailer_bytes(1) as usize) <= MAX_HEAD_BYTES / 4
 }

@@ -65,15 +65,39 @@ impl Sender<'_> {
             let longest_trailer = proven.iter().map(|slot| slot.size.body - slot.size.words).max();
             let fitting = MAX_HEAD_BYTES / head_bytes_of(&self.format, longest_trailer.unwrap_or(0));
             let most = fitting.clamp(1, MOST_UPLOADS);
-            if coming.is_empty() || proven.len() >= most || Instant::now() >= deadline {
-                proven.sort_by_key(|slot| slot.began);
-                proven.truncate(most);
+            if coming.is_empty() && !self.has_mates_to_come(&proven)
+                || proven.len() >= most
+                || Instant::now() >= deadline
+            {
+                self.keep_whole_teams(&mut proven, most);
                 proven.sort_by(|a, b| a.upload.body.site.cmp(&b.upload.body.site));
                 return proven;
             }
             let next_look = deadline.min(Instant::now() + timing.report_interval());
             _ = timeout_at(next_look, staging.next_proven(study)).await;
         }
+    }
+
+    /// Whether some of these have a mate here that is about to be released from parking too.
+    fn has_mates_to_come(&self, proven: &[Arc<Slot>]) -> bool {
+        let ledger = self.log.ledger();
+        let Some(round) = ledger.open_round(self.round) else { return false };
+        let mut mates =
+            proven.iter().flat_map(|it| round.invitation().counting().mates_of(&it.upload.body.site));
+        mates.any(|mate| self.intake.staging.slot(mate, self.round).is_some_and(|it| it.is_parked()))
+    }
+
+    /// Keeps at most `most` uploads, and parts no team unless it is longer than that. Otherwise the oldest go first.
+    fn keep_whole_teams(&self, proven: &mut Vec<Arc<Slot>>, most: usize) {
+        let ledger = self.log.ledger();
+        let team = |slot: &Arc<Slot>| {
+            let teams = &ledger.open_round(self.round)?.invitation().teams;
+            teams.team_of(&slot.upload.body.site)?.sites().next()
+        };
+        proven.sort_by_cached_key(|slot| (team(slot), slot.began));
+        let parted = proven.get(most).and_then(team);
+        let first_of_it = proven.iter().position(|slot| parted.is_some() && team(slot) == parted);
+        proven.truncate(first_of_it.filter(|&index| index > 0).unwrap_or(most));
     }
 
     /// Succeeds once the log has judged some of the uploads. The others then go into the next sum.

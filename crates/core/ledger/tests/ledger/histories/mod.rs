@@ -195,7 +195,7 @@ impl History {
                 rig.withdraw_as_idle(site);
             } else if rig.welcomes(site) {
                 if rig.ledger.round().is_some_and(Round::parks_uploads) {
-                    rig.apply(Command::Park(rig.upload(site, |_| {}).body));
+                    rig.apply(Command::Park(rig.upload(site, |_| {})));
                 }
                 rig.accept([site]);
                 counted.push(site);

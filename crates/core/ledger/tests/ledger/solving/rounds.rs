@@ -153,7 +153,7 @@ impl Alliance {
             return;
         }
         for &site in batch.iter() {
-            self.rig.apply(Command::Park(self.rig.upload(site, |_| {}).body));
+            self.rig.apply(Command::Park(self.rig.upload(site, |_| {})));
         }
         let round = self.rig.ledger.round().unwrap();
         batch.retain(|&site| round.may_add(&name(site), |_, _| true) != self.rng.random_ratio(1, 30));
