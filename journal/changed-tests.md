@@ -1977,3 +1977,8 @@ No second reader has checked these yet.
 | `a_finished_training_is_repeated_also_when_the_retry_invites_other_sites` | Replaced by the two tests in `verdict/trainings.rs`. | They demand the same, and also count trainings that were under way. |
 | `near_misses`, `real_faults` and `soak` | They are again the files of release 0.5.0. | The simulator signs the cap, and knows `unattended`. |
 | `cold_restarts` with `--teams` | Its quorum is 3, not 9. | No safe system could reach 9 there. The run without `--teams` is unchanged. |
+
+## The dashboard keeps to one study
+
+`test_it_lists_several_studies_and_shows_the_one_that_is_chosen` opened the page while a series ran, and expected it to move to the stalled study by itself once the runs had ended. That move was a bug, and the page now keeps to the study that it first shows.
+The test now follows that study's link, checks its name, and goes on with the same assertions. No second reader has checked this yet.

@@ -173,6 +173,8 @@ def test_it_lists_several_studies_and_shows_the_one_that_is_chosen(page, tmp_pat
         expect(page.locator("#studies a")).to_have_text(
             ["stalled0 of 2, too few sites", "sweep-12 of 2, finished", "sweep-22 of 2, finished"]
         )
+        page.get_by_role("link", name="stalled").click()
+        expect(page.locator("#study")).to_have_text("stalled")
         expect(page.locator("#title")).to_have_text("Stalled")
         page.get_by_role("link", name="sweep-1").click()
         expect(page.locator("#study")).to_have_text("sweep-1")
