@@ -669,6 +669,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A replica that is resumed with its memory skips the recovery gate](bug-resumed-with-memory.md)
 - [A replica that lies can destroy the log](bug-lying-replica.md)
 - [If two replicas restart while the third is down, a wrong clock on one misdates audit lines](bug-two-clocks-disagree.md)
+- [A revision does not name a site that was its newcomers' mate in a later study](bug-teams-of-another-study.md)
 - [A restore with a fresh kit forgets the revocations and convictions after its backup](bug-restore-forgets-revocations.md)
 - [A retry in which another site is the idle one shows the nodes two sites' updates](bug-idle-sites-swap.md)
 - [A round can be lost for want of holders while a quorum is online](bug-too-few-holders.md)

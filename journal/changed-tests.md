@@ -1964,6 +1964,8 @@ No second reader has checked these yet.
 | `a_study_that_needs_all_its_sites_forms_its_one_team_again_by_itself…` | Reversed, since [that was the leak](bug-restore-forgets-weights.md) | Its successor demands the wait, and after the revision still that the team waits for each site. |
 | `test_no_round_number_is_used_twice…`, `test_a_study_that_was_started_after_the_backup…` and `test_agents_that_run_through_a_restore…` | The root also signs the revision that [a restore from before the teams](lost-teams.md) now needs | Their faults and checks are unchanged. |
 | The solver's histories | Samples change in every study, and half of the uploads are parked | Both change the draws, so a seed is another history now. Seeds 2279, 8747 and 8894 were first played with the old draws, and passed with the fix alone. |
+| The solver's record of a site's first team | It leaves out a mate that an earlier sum has counted and a revision has exposed | In seed 2648 a revision added two exposed sites to a whole team that had no sum yet, and a continuing study repeated that team. The three stayed inseparable, but were reported. Each site must still hide among three. |
+| The solver's verdict | **It excuses a site that only a lost study counted, if a revision has exposed its mate** | It is looser, and that is [an open bug](bug-teams-of-another-study.md). |
 | `liveness.rs` and its `mixed` search | Each has a twin with teams | The old seeds and draws are unchanged. The twins demand a version whenever the wholly healthy teams are a quorum. |
 | The migration's `the_opened_sum_of_an_aborted_round_stays_on_record` | Restored | It demands the sum's exact sites, none for the study without one, and again the wait for `c` although `d` is online. |
 

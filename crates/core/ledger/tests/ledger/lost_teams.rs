@@ -153,3 +153,20 @@ fn a_revision_that_brings_some_of_that_team_back_must_name_it_whole() {
     assert_eq!(add_two(&[3, 4, 5]), Outcome::Done);
     assert_eq!((exposed(&rig), flaw_in_the_log(&mut rig)), (vec![3, 4, 5], None));
 }
+
+/// The lost study's sum of sites 3, 4 and 5, less the sums that count 3 and 4 with other mates, tells of site 5.
+#[test]
+#[should_panic(expected = "known issue: teams-of-another-study")]
+fn a_revision_that_takes_sites_from_a_team_of_a_lost_study_exposes_their_mate() {
+    let mut rig = study_with_teams(9, 3, |charter| charter.members.sites = Some((0..3).map(name).collect()));
+    rig.order(Decision::FormTeams(weighing(&NINE)));
+    let backup = Backup::of(&rig.ledger);
+    continue_with(&mut rig, 3, 6);
+    rig.order(Decision::FormTeams(weighing(&NINE)));
+    assert_eq!(rig.teams(), [[0, 1, 2], [3, 4, 5]]);
+    restore(&mut rig, &backup);
+    waive(&mut rig);
+    rig.revise(&NINE, |charter, _| charter.members.sites = Some((0..5).map(name).collect()));
+    assert_eq!(rig.teams().concat().len(), 5);
+    assert!(exposed(&rig).contains(&5), "known issue: teams-of-another-study: site 5 is not named");
+}

@@ -119,6 +119,7 @@ impl Alliance {
         if formings < self.observer.formings {
             self.observer.note("restore from before a team");
         }
+        self.observer.keep_only(&backup.studies().iter().map(|it| it.name().to_string()).collect());
         let (rig, format) = (&mut self.rig, backup.format());
         let (ledger, lines) = backup.restore(&rig.authority);
         rig.ledger = ledger;

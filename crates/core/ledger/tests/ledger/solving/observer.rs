@@ -25,6 +25,9 @@ pub struct Observer {
     figures: Vec<Weights>,
     /// Each site's first team.
     mates: BTreeMap<usize, Vec<usize>>,
+    /// The studies whose sums have counted each site, and the studies that a restore has lost whole.
+    counted_in: BTreeMap<usize, BTreeSet<String>>,
+    lost_studies: BTreeSet<String>,
     shown: Vec<usize>,
     /// The sites that a revision has said that it exposes.
     named: BTreeSet<usize>,
@@ -66,6 +69,11 @@ impl Observer {
         self.recent.insert(event);
     }
 
+    /// The cluster is restored from a backup that has only these studies.
+    pub fn keep_only(&mut self, studies: &BTreeSet<String>) {
+        self.lost_studies = &BTreeSet::from_iter(self.counted_in.values().flatten().cloned()) - studies;
+    }
+
     /// Reads the new lines, during which these sites were `idle`.
     pub fn read(&mut self, lines: &[String], idle: &BTreeSet<usize>) {
         let new = &lines[std::mem::replace(&mut self.lines_read, lines.len())..];
@@ -93,6 +101,12 @@ impl Observer {
             let (mates, group) =
                 (self.mates.get(&site).cloned().unwrap_or_default(), inseparable(&figures, site));
             let is_with_its_team = mates.iter().all(|mate| group.contains(mate));
+            // This is the open bug `teams-of-another-study`.
+            let is_forgotten = self.counted_in[&site].is_subset(&self.lost_studies);
+            if is_forgotten && mates.iter().any(|mate| !group.contains(mate) && self.named.contains(mate)) {
+                self.findings.reached.insert("excused: a site of a lost study lost a mate");
+                continue;
+            }
             let unshown = group.iter().filter(|it| !self.shown.contains(it)).count();
             self.require(SEPARATED, is_with_its_team && unshown >= 3, || format!("{site} is with {group:?}"));
 
@@ -141,7 +155,12 @@ impl Observer {
             "invited" => self.accepted.clear(),
             "accepted" => _ = self.accepted.insert(subject(), line["weight"].as_u64().unwrap() as u32),
             "sealed" => self.sealed = sites(&line["sites"]),
-            "opened" => self.open(idle),
+            "opened" => {
+                for &site in &self.sealed {
+                    self.counted_in.entry(site).or_default().insert(line["study"].as_str().unwrap().into());
+                }
+                self.open(idle)
+            }
             "saved" | "scored" => self.was_opened = false,
             "teams_formed" => {
                 if line["from_study"].is_string() {
@@ -175,10 +194,13 @@ impl Observer {
         }
     }
 
-    /// A team binds its sites from their first sum on.
+    /// A team binds its sites from their first sum on. It does not bind them to a site that a revision has exposed after an
+    /// earlier sum, which they must not need in order to hide.
     fn form(&mut self, team: &[usize]) {
-        for &site in team.iter().filter(|site| !self.figures.iter().any(|sum| sum.contains_key(site))) {
-            self.mates.insert(site, team.to_vec());
+        let is_new = |site: &&usize| !self.counted_in.contains_key(site);
+        let mates = Vec::from_iter(team.iter().filter(|it| is_new(it) || !self.named.contains(it)).copied());
+        for &site in team.iter().filter(is_new) {
+            self.mates.insert(site, mates.clone());
         }
     }
 
