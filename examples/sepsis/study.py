@@ -7,8 +7,6 @@ from pathlib import Path
 DEFAULT = tomllib.loads(Path(__file__).with_name("study.toml").read_text())
 PLAIN_MEAN = {"clip_norm": "none", "max_samples": 10**9}
 """The changes with which every update counts in full, and every site for all its records."""
-WHOEVER_DELIVERS = {"accepted_risks": ["changing_sites"]}
-"""The change with which a round counts single sites and not whole teams, as in the experiments' figures."""
 
 
 def write(folder: Path, study: dict) -> Path:
