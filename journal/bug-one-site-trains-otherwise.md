@@ -1,6 +1,8 @@
 # A site that was cut short, or had lost its local tensors, showed in a repeated step
 
-**This bug is open** in the cases under "What is left". An independent test of the core found it (YB1).
+**This bug is open.** The agent now [scales an update that was cut short](cut-short.md), and that entry lists the cases that are left. Their tests are the expected failures in [`test_cut_short.py`](../python/tests/test_cut_short.py).
+
+The rest of this page tells of the work notes of 0.5.0, which went with the gate. An independent test of the core found the bug (YB1).
 
 **How it showed.** A study went back with `--same-sites`. One site's machine was busy, so `task.should_stop` ended its training early. The two steps differed by that site's update, at a cosine of 0.9976. A site that had lost its local tensors showed at 0.99997. After a rejected model, the nodes saw the same without any waiver.
 
@@ -20,7 +22,7 @@ These options were weighed on paper.
 
 **Trainers that go by `time_left`.** An independent test of the fix (QH2) got a cosine of 0.9997 from a script that stopped at `task.time_left < 2`, and from a Flower client that heeded `config["time_left"]`. The package had noted only a reading of exactly 0.
 It now notes a trainer that has heeded the time, and has used at least half of it when it submits. A loop that stops because one more like piece does not fit has always used that much.
-To note every slow Flower client would make honest studies wait, and let three of them seem to hide a fourth. So the time is [a subclass of `float`](../python/wardround/_clock.py) that notices arithmetic and comparisons. A comparison that finds enough time does not count. Code that takes only an exact `float`, such as `yaml.safe_dump`, needs `float(...)` around it.
+To note every slow Flower client would make honest studies wait, and let three of them seem to hide a fourth. So the time is a subclass of `float` (`python/wardround/_clock.py` at `0ce5907`) that notices arithmetic and comparisons. A comparison that finds enough time does not count. Code that takes only an exact `float`, such as `yaml.safe_dump`, needs `float(...)` around it.
 [`test_cut_short.py`](../python/tests/test_cut_short.py) tests this on a clock that the script moves.
 
 **The tests** of the gate are in `other_training.rs` (`crates/core/ledger/tests/ledger/other_training.rs` at `0ce5907`), and in [`test_going_back.py`](../python/tests/test_going_back.py) on real processes.

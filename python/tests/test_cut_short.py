@@ -1,125 +1,77 @@
-"""Which trainers are noted as cut short. The scripts move their own clock, so nothing depends on timing."""
+"""A training that the time box cuts short must not show the site's update."""
 
-from pathlib import Path
-
+import numpy as np
 import pytest
 
 from agent import Agent
 from known_issue import known_issue, promise
+from test_teams import VALUES, VERSIONS, best_guess
 
-# The box is 1000 s, and a batch takes 90 s.
-TRAINING = """
-import copy, datetime, json, time
+# Every version has the same ten batches, which is the worst case. A busy site hangs in the fifth.
+TRAINER = """
+import time
+for batch in range(10):
+    if site == 3 and batch == 4 and {busy}:
+        while not ({stop}):
+            time.sleep(0.02)
+        break
+    new["w"] += 1e-4 * (draw({values}, site) + 0.5 * draw({values}, site, batch, 1))
+"""
+
+
+def guess_after(scripted, busy: str, stop: str = "task.should_stop") -> float:
+    scripted.open(TRAINER.format(busy=busy, stop=stop, values=VALUES), samples=[700, 650, 600, 550, 500])
+    scripted.play(VERSIONS, {"w": np.zeros(VALUES, np.float32)}, expected_training_s=3)
+    assert np.linalg.norm(scripted.update(3, 3)) < 0.5 * np.linalg.norm(scripted.update(2, 3))
+    return best_guess(scripted)
+
+
+def test_a_site_that_the_box_stops_once_is_counted_at_its_usual_length_and_is_not_shown(scripted):
+    assert guess_after(scripted, "task.version == 2") < 0.9
+    updates = [scripted.update(3, site) for site in range(5)]
+    updates[3] *= np.linalg.norm(scripted.update(2, 3)) / np.linalg.norm(updates[3])
+    mean = np.average(updates, 0, scripted.samples)
+    assert np.linalg.norm(scripted.step(3) - mean) < 1e-3 * np.linalg.norm(mean)
+
+
+@known_issue("one-site-trains-otherwise")
+@pytest.mark.parametrize(
+    ("busy", "stop"),
+    [("task.version >= 2", "task.should_stop"), ("task.version == 2", "task.time_left == 0")],
+    ids=["twice running", "by its own rule"],
+)
+def test_nor_is_one_that_stops_early_in_another_way(scripted, busy, stop):
+    guess = guess_after(scripted, busy, stop)
+    promise(guess < 0.9, f"a hospital gets its update at a cosine of {guess:.4f}")
+
+
+# The box is 1000 s, and a batch takes 90 s on a clock that the script moves.
+CLOCKED = """
+import multiprocessing, time
 now = 0.0
 time.monotonic = lambda: now
 
-def train(left, task=None):
+def train(task):
     global now
-    plan = {plan}
     for batch in range({batches}):
-        if {stop}:
+        if task.should_stop:
             break
         now += 90
-"""
-SCRIPT = """
+
 for task in wardround.connect(samples=1):
-    train(lambda: task.time_left, task)
+    {train}
     task.submit(task.weights)
 """
-FLOWER = """
-import wardround.flower
-
-class Client:
-    def fit(self, parameters, config):
-        json.dumps(config), repr(dict(config))
-        train(lambda: config["time_left"])
-        return parameters, 1, {}
-
-wardround.flower.run(lambda: Client(), samples=1, names=["b", "w"], evaluate=False)
-"""
+IN_A_WORKER = (
+    '(it := multiprocessing.get_context("fork").Process(target=train, args=[task])).start(), it.join()'
+)
 
 
-def is_noted(model: Path, trainer: str, plan: str, stop: str, batches: int) -> bool:
-    with Agent.running(TRAINING.format(plan=plan, stop=stop, batches=batches) + trainer) as agent:
+@pytest.mark.parametrize("train", ["train(task)", IN_A_WORKER], ids=["itself", "in a worker"])
+@pytest.mark.parametrize("batches", [10, 20])
+def test_the_package_says_that_it_was_cut_short_only_if_the_script_was_told_to_stop(model, train, batches):
+    with Agent.running(CLOCKED.format(train=train, batches=batches)) as agent:
         agent.give(model, time_left=1000)
         update = agent.receive()
-        assert update["kind"] == "update"
         agent.finish()
-    return update.get("cut_short", False)
-
-
-@pytest.mark.parametrize("trainer", [SCRIPT, FLOWER], ids=["script", "flower"])
-@pytest.mark.parametrize(
-    ("plan", "stop", "batches", "expected"),
-    [
-        ("now + left()", "now > plan", 20, True),
-        ("left()", "now + 90 > plan", 20, True),
-        ("int(0.8 * left() / 90)", "batch == plan", 20, True),
-        ("copy.deepcopy(left())", "now > plan", 20, True),
-        ("now + left()", "now > plan", 5, False),
-        ("left()", "now + 90 > plan", 10, False),
-        ("None", "False", 20, False),
-    ],
-)
-def test_a_trainer_is_noted_if_the_time_that_it_was_told_can_have_ended_its_training(
-    model, trainer, plan, stop, batches, expected
-):
-    assert is_noted(model, trainer, plan, stop, batches) == expected
-
-
-@pytest.mark.parametrize("stop", ["task.time_left < 150", "task.time_left == 0", "task.should_stop"])
-def test_a_script_that_keeps_asking_is_noted_only_if_the_answer_stops_it(model, stop):
-    assert is_noted(model, SCRIPT, "None", stop, 20)
-    assert not is_noted(model, SCRIPT, "None", stop, 10)
-
-
-@pytest.mark.parametrize("text", ["str(task.time_left)", "f'{task.time_left:.0f} s left'"])
-def test_a_script_that_only_prints_the_time_as_it_goes_is_not_noted(model, text):
-    assert not is_noted(model, SCRIPT, "None", f"not {text}", 10)
-
-
-def test_a_script_that_plans_in_compiled_code_is_noted_although_it_keeps_printing_that_reading(model):
-    plan = "(first := left(), datetime.timedelta(seconds=first))"
-    assert is_noted(model, SCRIPT, plan, "str(first) and now > plan[1].total_seconds()", 20)
-
-
-BY_TIMEDELTA = ("datetime.timedelta(seconds=left())", "now > plan.total_seconds()", 20)
-
-
-def test_a_script_that_hands_the_time_to_compiled_code_is_noted(model):
-    assert is_noted(model, SCRIPT, *BY_TIMEDELTA)
-
-
-def test_so_it_is_if_it_has_first_found_that_time_to_be_enough(model):
-    assert is_noted(model, SCRIPT, "datetime.timedelta(seconds=max(left(), 1))", *BY_TIMEDELTA[1:])
-
-
-@known_issue("one-site-trains-otherwise")
-def test_a_flower_client_that_hands_the_time_to_compiled_code_is_noted(model):
-    promise(is_noted(model, FLOWER, *BY_TIMEDELTA), "it was cut short, and is not noted")
-
-
-@known_issue("one-site-trains-otherwise")
-def test_a_script_that_the_clock_stops_in_the_first_half_of_its_time_is_noted(model):
-    promise(is_noted(model, SCRIPT, "left() / 3", "now > plan", 20), "it was cut short, and is not noted")
-
-
-@known_issue("one-site-trains-otherwise")
-def test_a_script_that_works_out_a_deadline_and_finishes_just_before_it_is_not_noted(model):
-    promise(not is_noted(model, SCRIPT, "now + left()", "now > plan", 10), "it finished, and is noted")
-
-
-IN_A_WORKER = """
-import multiprocessing
-
-for task in wardround.connect(samples=1):
-    child = multiprocessing.get_context("fork").Process(target=train, args=[lambda: task.time_left, task])
-    child.start(), child.join()
-    now = 1080.0
-    task.submit(task.weights)
-"""
-
-
-@pytest.mark.parametrize("stop", ["task.should_stop", "left() < 90", "False"])
-def test_a_worker_that_the_clock_stops_is_noted_when_the_loop_submits(model, stop):
-    assert is_noted(model, IN_A_WORKER, "None", stop, 20) == (stop != "False")
+    assert (update["kind"], update.get("cut_short", False)) == ("update", batches == 20)

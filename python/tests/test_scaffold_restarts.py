@@ -29,7 +29,7 @@ def versions(study: str, folder: Path, counted: Callable[[int], set[int]]) -> It
             parts.append(sent := {})
             task = SimpleNamespace(study=study, version=version, step=version, round=version + 1)
             task.sums, task.pooled, task.add = sums, pooled, sent.update
-            task._adds_up_ranks, task._rank, task._is_cut_short = False, 0, False
+            task._adds_up_ranks, task._rank = False, 0
             task.scoring = False
             own, slope = model, CURVATURES[site] * (model - OPTIMA[site])
             shift = scaffold.correction(

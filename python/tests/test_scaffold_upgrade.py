@@ -18,7 +18,7 @@ class Pooled(dict):
 def answer(folder, total=TOTAL, round=5, rank=0, step=4):
     sent, array = {}, {"shape": [5 if total is None else len(total)], "limit": 1e9}
     task = SimpleNamespace(study="a", version=step, step=step, round=round, add=sent.update)
-    task._adds_up_ranks, task._rank, task._is_cut_short = False, rank, False
+    task._adds_up_ranks, task._rank = False, rank
     task.scoring = False
     task.sums = {"control": array, "control_change": array}
     task.pooled = None if total is None else Pooled(control=3 * total, control_change=0 * total)
@@ -57,9 +57,9 @@ def test_trials_leave_a_running_studys_control_alone_and_a_site_that_lacks_it_sa
     for round in range(10):
         answer(tmp_path, total=None, round=round)
     assert len(list(tmp_path.glob("control-*"))) == 3
-    assert not answer(tmp_path)[0]._is_cut_short
+    assert answer(tmp_path)[1]["control_change"][2] != -1e9
     (tmp_path / "control-4.npy").unlink()
-    assert answer(tmp_path)[0]._is_cut_short
+    assert answer(tmp_path)[1]["control_change"][2] == -1e9
 
 
 def test_a_control_that_the_old_package_stored_is_used_and_kept_for_a_retry(tmp_path):

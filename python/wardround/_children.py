@@ -6,33 +6,27 @@ import contextlib
 import multiprocessing.reduction
 import os
 import sys
-from enum import IntEnum
 from typing import Any
 
 from ._turns import nameless_file
 
 
-class Mark(IntEnum):
-    WAS_STOPPED = 0
-    HAS_READ_THE_CLOCK = 1
-
-
-class Marks:
-    """Flags in a file without a name. A child may train, while the loop's process submits."""
+class SharedFlag:
+    """A flag in a file without a name. A child may train, while the loop's process submits."""
 
     def __init__(self, file: int | None) -> None:
         self._file = file
 
     @staticmethod
-    def new(*, has_deadline: bool) -> Marks:
-        return Marks(nameless_file() if has_deadline else None)
+    def new(*, has_deadline: bool) -> SharedFlag:
+        return SharedFlag(nameless_file() if has_deadline else None)
 
-    def add(self, mark: Mark) -> None:
+    def set(self) -> None:
         if self._file is not None:
-            os.pwrite(self._file, b"\1", mark)
+            os.pwrite(self._file, b"\1", 0)
 
-    def __contains__(self, mark: Mark) -> bool:
-        return self._file is not None and os.pread(self._file, 1, mark) == b"\1"
+    def __bool__(self) -> bool:
+        return self._file is not None and os.pread(self._file, 1, 0) == b"\1"
 
     def __del__(self) -> None:
         if self._file is not None:
@@ -41,12 +35,12 @@ class Marks:
     def __reduce__(self) -> tuple[Any, ...]:
         """Lets `multiprocessing` hand a task to a process that it spawns, or to a pool."""
         if self._file is None:
-            return Marks, (None,)
+            return SharedFlag, (None,)
         return _received, (multiprocessing.reduction.DupFd(self._file),)
 
 
-def _received(duplicate: Any) -> Marks:
-    return Marks(duplicate.detach())
+def _received(duplicate: Any) -> SharedFlag:
+    return SharedFlag(duplicate.detach())
 
 
 def agree_in_group(key: str, proposed: bool) -> bool:

@@ -85,8 +85,6 @@ def correction(
     Path(folder).mkdir(0o700, parents=True, exist_ok=True)
     folder = Path(folder, f"rank-{task._rank}" if task._rank else "")
     _store(new, _path(folder, task, new_note), keeping=_path(folder, task, note) if task.pooled else None)
-    # Its update is then unlike the one that it may have sent for this model before.
-    task._is_cut_short |= old is None and not task._rank
     change = np.zeros(length)
     if _has_a_stale_control(task, total, slope, _file(folder, task, "notes")) or old is None:
         cause = f"{folder} lacks its control" if old is None else "a site has stayed away"

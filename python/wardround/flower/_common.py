@@ -71,7 +71,7 @@ def round_of(task: Task, kind: str) -> int:
 
 def config(task: Task, kind: str) -> Config:
     """Flower's strategies call the round `server-round`, and its older examples `server_round`."""
-    left = task._clock.tell(was_asked=False)
+    left = task.time_left
     time_left = {} if left is None else {"time_left": left}
     number = round_of(task, kind)
     return {**task.settings, "server-round": number, "server_round": number, **time_left}
