@@ -58,7 +58,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [One gate for every sum that is opened](one-gate.md)
 - [Letting the cap on weights rise again](raising-the-cap.md)
 - [The gate is gone](removing-the-gate.md)
-- [Scaling an update that the time box cut short](cut-short.md)
+- [Scaling an update that the time box cut short: built, and not kept](cut-short.md)
 - [Revisions in place of waivers and permits](revisions.md)
 - [Solving all opened sums, and the four leaks that this found](solving.md)
 

@@ -1,6 +1,6 @@
 # A site that was cut short, or had lost its local tensors, showed in a repeated step
 
-**This bug is open.** The agent now [scales an update that was cut short](cut-short.md), and that entry lists the cases that are left. Their tests are the expected failures in [`test_cut_short.py`](../python/tests/test_cut_short.py).
+**This bug is open.** Two steps that differ only in how far one site's training came differ by a part of its update. [Scaling that update](cut-short.md) was built and measured, and lost. The test is the expected failure in [`test_cut_short.py`](../python/tests/test_cut_short.py).
 
 The rest of this page tells of the work notes of 0.5.0, which went with the gate. An independent test of the core found the bug (YB1).
 

@@ -1984,3 +1984,10 @@ No second reader has checked these yet.
 
 `test_it_lists_several_studies_and_shows_the_one_that_is_chosen` opened the page while a series ran, and expected it to move to the stalled study by itself once the runs had ended. That move was a bug, and the page now keeps to the study that it first shows.
 The test now follows that study's link, checks its name, and goes on with the same assertions. No second reader has checked this yet.
+
+## The note on a training that was cut short
+
+| Test | Change | Why |
+|---|---|---|
+| `test_cut_short.py` | Its tests of which trainers the package notes are deleted, with three expected failures. One expected failure shows the leak itself, on real processes. | Only the gate read the note, and [scaling by it lost](cut-short.md). |
+| `test_trials_leave_a_running_studys_control_alone_and_a_site_that_lacks_it_says_so` | It looks for the site's request that all begin afresh, where it looked for that note. | The same |

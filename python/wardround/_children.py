@@ -1,46 +1,11 @@
-"""What the child processes of a loop must share about the end of their training."""
+"""How the child processes of a loop agree on the end of their training."""
 
 from __future__ import annotations
 
 import contextlib
-import multiprocessing.reduction
 import os
 import sys
 from typing import Any
-
-from ._turns import nameless_file
-
-
-class SharedFlag:
-    """A flag in a file without a name. A child may train, while the loop's process submits."""
-
-    def __init__(self, file: int | None) -> None:
-        self._file = file
-
-    @staticmethod
-    def new(*, has_deadline: bool) -> SharedFlag:
-        return SharedFlag(nameless_file() if has_deadline else None)
-
-    def set(self) -> None:
-        if self._file is not None:
-            os.pwrite(self._file, b"\1", 0)
-
-    def __bool__(self) -> bool:
-        return self._file is not None and os.pread(self._file, 1, 0) == b"\1"
-
-    def __del__(self) -> None:
-        if self._file is not None:
-            os.close(self._file)
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        """Lets `multiprocessing` hand a task to a process that it spawns, or to a pool."""
-        if self._file is None:
-            return SharedFlag, (None,)
-        return _received, (multiprocessing.reduction.DupFd(self._file),)
-
-
-def _received(duplicate: Any) -> SharedFlag:
-    return SharedFlag(duplicate.detach())
 
 
 def agree_in_group(key: str, proposed: bool) -> bool:

@@ -73,8 +73,6 @@ pub struct Trained {
     pub sums: Vec<Vec<f64>>,
     /// The new bytes of the task's copied tensors, by name. Without them, their part of `update` has to do.
     pub new_values: BTreeMap<String, Vec<u8>>,
-    /// The trainer stopped because its time was up, so the agent may [lengthen](crate::WholeLength) the update.
-    pub was_cut_short: bool,
     /// The agent has [blurred](crate::Blur) a tensor of the update.
     pub is_blurred: bool,
 }

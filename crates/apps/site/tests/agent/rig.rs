@@ -47,7 +47,6 @@ static LARGE_MODEL: Mutex<()> = Mutex::new(());
 pub struct Script {
     pub not_ready: bool,
     pub hangs: bool,
-    pub is_cut_short: bool,
     pub fails: Option<Failure>,
     /// Every value of the update, in place of [`PLANTED`].
     pub value: Option<f32>,
@@ -283,8 +282,7 @@ impl Trainer for FakeTrainer {
         let failure = self.0.subscribe().wait_for(|script| !script.hangs).await.unwrap().fails.clone();
         let update = vec![self.0.borrow().value.unwrap_or(PLANTED); task.model.layout().parameters()];
         let update = Update::from_flat(task.model.layout(), &update);
-        let was_cut_short = self.0.borrow().is_cut_short;
-        failure.map_or(Ok(Trained { update, was_cut_short, ..Trained::default() }), Err)
+        failure.map_or(Ok(Trained { update, ..Trained::default() }), Err)
     }
 
     async fn finish(&mut self) {
