@@ -26,7 +26,7 @@ Accepting a restore used to delete the memory, and with it the only sign of whos
 | A site shows itself online only for the study that has the GPU | Two hospitals can choose differently, and then neither study has a quorum. |
 | **A site joins every round, and its trainers queue in the order of the invitations** | Chosen. A trainer gives up its place when its task is done, whatever the other sites do, so no cycle of waits can form. |
 
-The wait does not count against the time box. Otherwise a script that obeys `should_stop` would send a few batches with its full weight. The price is that a round with a quorum may close without that site.
+The wait does not count against the time box. Otherwise a script that obeys `should_stop` would send a few batches with its full weight. The price was that a round with a quorum could close without that site, until [rounds came to wait for it](waiting-for-a-turn.md).
 
 With differential privacy, the turn begins before the fixed schedule and ends with it, and the trainer is killed without a wait. Otherwise the start of another study's training would show how long this one took.
 

@@ -3,6 +3,7 @@
 import fcntl
 import re
 import sys
+import time
 import urllib.request
 
 import numpy as np
@@ -132,6 +133,27 @@ def test_with_max_trainers_the_studies_take_turns(platform):
     assert {task[2] for name in names for site in SITES for task in platform.tasks(name, site)} == {"1"}
     platform.assert_lost_no_local_tensors(*names)
     assert not platform.audit("withdrew")
+
+
+def test_a_round_with_its_quorum_waits_for_a_trainer_whose_turn_has_not_come(platform):
+    platform.open()
+    platform.enrol_sites(["d"])
+    platform.write("a/policy.toml", "max_trainers = 1")
+    platform.serve(*SITES, "d")
+    spare = {"invite": 4, "accepted_risks": ["changing_sites"], "expected_training_s": 3}
+    platform.launch("short", pause_at=0, rounds=1, **spare)
+    platform.run("approve short.json --kit d")
+    wait_for(lambda: platform.operate("status --study short")["sites_online"] == 4, "the sites")
+    platform.write("work/hold-long")
+    platform.launch("long", rounds=1, sites=list(SITES))
+    wait_for(lambda: platform.tasks("long"), "the long training")
+    platform.operate("study resume --study short")
+    wait_for(lambda: len(platform.audit("accepted")) == 3, "the quorum")
+    # The round would close after a third more than its time box.
+    time.sleep(6)
+    (platform.folder / "work/hold-long").unlink()
+    platform.reach("short", 1)
+    assert [line["sites"] for line in platform.audit("saved") if line["study"] == "short"] == [[*SITES, "d"]]
 
 
 def test_a_trainer_with_nothing_to_do_is_stopped_unless_the_policy_keeps_it(platform):

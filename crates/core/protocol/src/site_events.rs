@@ -49,6 +49,8 @@ pub enum Work {
     #[default]
     Idle,
     Fetching,
+    /// The trainer waits for its turn on a machine that it shares with those of other studies.
+    Queued,
     Training,
     /// The trainer has returned, and the site waits for its context or is masking.
     Trained,

@@ -39,6 +39,11 @@ pub trait Trainer: Send + 'static {
         None
     }
 
+    /// Whether it may have to wait for the trainers of other studies.
+    fn takes_turns(&self) -> bool {
+        false
+    }
+
     /// Waits until this trainer may use the machine, which it may share with those of other studies. Keep the result while
     /// it trains.
     fn take_turn(&mut self) -> impl Future<Output = Turn> + Send {

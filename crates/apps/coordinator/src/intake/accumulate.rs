@@ -176,7 +176,7 @@ impl Batcher {
         let ledger = self.log.ledger();
         let is_training = |site: u32| {
             online.get(site as usize) == Some(&true)
-                && matches!(notes.work(site), Work::Fetching | Work::Training)
+                && matches!(notes.work(site), Work::Fetching | Work::Queued | Work::Training)
         };
         let settings = &ledger.studies().get(round.study)?.settings();
         let time_box = Duration::from_millis(settings.expected_training_ms);

@@ -176,6 +176,7 @@ impl Leader {
             weights: &weights,
             sites_have_reconnected: blind_for.is_none(),
             work: &|site| notes.work(site),
+            longest_wait_for_a_turn: &|site| ledger.studies().longest_wait_for_a_turn(study, site),
             round_age: notes.age,
             times: &|| {
                 self.presence

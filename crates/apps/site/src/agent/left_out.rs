@@ -41,6 +41,9 @@ fn advice(reached: Work) -> &'static str {
         Work::Idle | Work::Fetching => {
             "It was still fetching the model. Give it a faster downlink, or ask the operator to raise expected_training_s"
         }
+        Work::Queued => {
+            "It was still waiting for its turn. Raise max_trainers, or ask the alliance to run fewer studies at once"
+        }
         Work::Training => {
             "It was still training. Have the trainer stop when task.should_stop is true, or ask the operator to raise \
              expected_training_s or inclusion"

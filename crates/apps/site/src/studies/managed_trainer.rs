@@ -170,6 +170,10 @@ impl<H: Host> Trainer for ManagedTrainer<H> {
         state.borrow().samples.ok_or_else(stopped)
     }
 
+    fn takes_turns(&self) -> bool {
+        self.shared.seats.is_limited
+    }
+
     async fn take_turn(&mut self) -> Turn {
         let (asked, wanted) = (Instant::now(), Wanted::new(&self.shared.state));
         // If it fails to start, so will its task.

@@ -26,6 +26,8 @@ pub struct Liveness<'a> {
     pub sites_have_reconnected: bool,
     /// How far the site of this enrolment number has got in the round under way.
     pub work: &'a dyn Fn(u32) -> Work,
+    /// See [`Studies::longest_wait_for_a_turn`](crate::Studies::longest_wait_for_a_turn).
+    pub longest_wait_for_a_turn: &'a dyn Fn(&Name) -> Duration,
     /// Gathers the sites' latest reports on their transfers, by enrolment number.
     pub times: &'a dyn Fn() -> BTreeMap<u32, SiteTimes>,
     /// The time since that round's invitation, under this leader and earlier ones.

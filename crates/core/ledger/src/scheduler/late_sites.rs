@@ -80,9 +80,12 @@ impl SchedulerContext<'_> {
     /// It may merely be slow, and would then never be counted again. So it gets its full weight once more after 1, 2, 4
     /// and so on versions without it.
     pub(super) fn awaited_records(&self, site: &Name, records: u32, average: u64) -> u32 {
+        if self.has_its_chance(site) { records } else { records.min(average.try_into().unwrap_or(u32::MAX)) }
+    }
+
+    pub(super) fn has_its_chance(&self, site: &Name) -> bool {
         let missed = self.study.participation(site).left_out_in_a_row;
-        let has_its_chance = missed.is_power_of_two() || missed.is_multiple_of(MOST_VERSIONS_BETWEEN_CHANCES);
-        if has_its_chance { records } else { records.min(average.try_into().unwrap_or(u32::MAX)) }
+        missed.is_power_of_two() || missed.is_multiple_of(MOST_VERSIONS_BETWEEN_CHANCES)
     }
 
     /// Whether other online sites, which have let no round on this version down, could make a new round.

@@ -12,6 +12,7 @@
 //! - `deadline` foresees how long those rules will wait for slow transfers.
 //! - `late_sites` limits the time for which a few sites can hold a round.
 //! - `node_failures` lengthens the set-up and the time box when a node fails.
+//! - `turns` lengthens the time box of a site whose trainer has waited for those of other studies.
 
 mod alarm;
 mod closing;
@@ -26,6 +27,7 @@ mod node_failures;
 mod pace;
 mod setup;
 mod start;
+mod turns;
 mod uploads;
 mod waits;
 
@@ -186,6 +188,7 @@ impl Scheduler {
 
 impl SchedulerContext<'_> {
     fn conduct(&mut self, round: &Round) -> Option<Decision> {
+        self.note_waiting_trainers(round);
         match self.next_step(round) {
             // A round that lacks both sites and holders is aborted for the sites, so that its retry does without them.
             Some(abort @ Decision::Abort(_)) => Some(abort),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::Digest;
+use wardround_identity::{Digest, Name};
 use wardround_protocol::Cursor;
 
 use super::alarm::Alarm;
@@ -40,6 +40,8 @@ pub(super) struct Pace {
     most_online: (usize, Duration),
     /// The round's age when a leader first saw it with enough uploads to close.
     pub quorum_at: Option<Duration>,
+    /// For how long each site's trainer has waited for its turn in this round, and the most that is believed.
+    pub turns: BTreeMap<Name, (Duration, Duration)>,
 }
 
 /// How far a study's waits have run. The nodes pass it on, so that a new leader goes on where the last one stopped.
@@ -143,7 +145,7 @@ impl Pace {
         self.now = now;
         if cursor.round != self.cursor.round {
             (self.round_began, self.quorum_at, self.quickest_phase) = (now, None, None);
-            (self.outages, self.stalls, self.watched_before) = Default::default();
+            (self.outages, self.stalls, self.watched_before, self.turns) = Default::default();
         }
         if cursor != self.cursor {
             (self.phase_began, self.held_up, self.most_online) = (now, None, (0, now));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use wardround_fixtures::CurrentStudy;
 use wardround_ledger::{Decision, Outcome};
-use wardround_protocol::{Settings, SiteMessage, Stage, Steering};
+use wardround_protocol::{Settings, SiteMessage, Stage, Steering, Work};
 
 use crate::rig::*;
 
@@ -100,6 +100,30 @@ fn a_round_that_one_site_outweighs_stays_open_for_the_sites_that_would_mend_that
 }
 
 /// A round that has just reached its quorum, in a study with the default `inclusion`.
+#[test]
+fn a_site_that_waits_for_its_turn_gets_its_time_box_as_far_as_its_other_studies_explain_the_wait() {
+    let closes_at_s = |other_studies: usize, waits_s: u64| {
+        let mut rig = Rig::new();
+        for other in 0..other_studies {
+            lengthen_the_box(&mut rig);
+            rig.start_another(&format!("next-{other}"));
+        }
+        lengthen_the_box(&mut rig);
+        rig.play_until(Stage::Upload);
+        rig.accept(0..INVITED - 1);
+        let mut leader = Leader::new(0..INVITED);
+        leader.work = Work::Queued;
+        if leader.within(Duration::from_secs(waits_s), &rig).is_none() {
+            leader.work = Work::Training;
+            leader.next(&rig);
+        }
+        leader.now.as_secs_f64().round() as u64
+    };
+    assert_eq!(closes_at_s(0, 5000), closes_at_s(0, 0));
+    assert_eq!([closes_at_s(1, 500), closes_at_s(1, 5000)], [500 + 612, 1200 + 612]);
+    assert_eq!(closes_at_s(5, 7000), 6000);
+}
+
 fn with_a_quorum() -> Rig {
     let mut rig = with_a_long_box();
     rig.play_until(Stage::Upload);
@@ -109,8 +133,12 @@ fn with_a_quorum() -> Rig {
 
 fn with_a_long_box() -> Rig {
     let mut rig = Rig::new();
+    lengthen_the_box(&mut rig);
+    rig
+}
+
+fn lengthen_the_box(rig: &mut Rig) {
     let settings = rig.ledger.study().unwrap().settings().clone();
     let settings = Settings { expected_training_ms: 600_000, inclusion_hundredths: 100, ..settings };
     assert_eq!(rig.steer(Steering::Amend(settings)), Outcome::Done);
-    rig
 }

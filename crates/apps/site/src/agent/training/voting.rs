@@ -12,7 +12,7 @@ use tracing::{info, warn};
 use wardround_client::failover::{Link, Nodes};
 use wardround_identity::Digest;
 use wardround_model::{Ballot, Evaluation, OwnFigure};
-use wardround_protocol::{Invitation, KeptVersions, Version};
+use wardround_protocol::{Invitation, KeptVersions, Version, Work};
 use wardround_trainer::{Task, Trainer, Turn};
 
 use super::download::{Fetched, Progress};
@@ -53,6 +53,9 @@ impl<T: Trainer> Training<T> {
         let invitation = scoring.invitation().clone();
         let (round, best) = (invitation.round, invitation.base.number);
         info!(round, best, "scoring the best version, to compare the newest with it");
+        if self.trainer.takes_turns() {
+            nodes.note_work(round, Work::Queued);
+        }
         let turn = self.trainer.take_turn().await;
         let evaluation = self.evaluate(nodes, scoring, kept).await?;
         let evaluation =

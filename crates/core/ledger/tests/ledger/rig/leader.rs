@@ -82,6 +82,9 @@ impl Leader {
             online: &|site| self.online.contains(&(site as usize)),
             weights: &self.weights,
             sites_have_reconnected: self.sites_have_reconnected,
+            longest_wait_for_a_turn: &|site| {
+                ledger.studies().longest_wait_for_a_turn(ledger.study().unwrap(), site)
+            },
             work: &|_| self.work,
             round_age: self.took_over_at + self.now,
             is_log_stalled: self.is_log_stalled,
