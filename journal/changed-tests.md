@@ -1991,3 +1991,8 @@ The test now follows that study's link, checks its name, and goes on with the sa
 |---|---|---|
 | `test_cut_short.py` | Its tests of which trainers the package notes are deleted, with three expected failures. One expected failure shows the leak itself, on real processes. | Only the gate read the note, and [scaling by it lost](cut-short.md). |
 | `test_trials_leave_a_running_studys_control_alone_and_a_site_that_lacks_it_says_so` | It looks for the site's request that all begin afresh, where it looked for that note. | The same |
+## The guides with signed code
+
+No second reader has checked this yet.
+
+`test_the_guides_lead_from_an_empty_folder_to_a_finished_study` follows the rewritten guides. The hospitals get records and a digest, where they got the trainer and the charter's file. Their agents now run with `--all`, so the test demands that they outlast the study, where it demanded that they exit with 0. `Alliance.finish` still demands that of an agent for one study.

@@ -25,14 +25,14 @@ class Reader(contextlib.ExitStack):
         super().__init__()
         self.folder = folder
         self.unread = {path.stem: blocks(path, "sh") for path in (ROOT / "docs/guides").glob("*.md")}
-        self.addresses = {
+        self.placeholders = {
             f"{n}.example.org:7001": f"127.0.0.1:{free_port()}" for n in ("one", "two", "three")
         }
 
     def start(self, guide: str, machines=("",), hospitals=("mercy",)) -> list[subprocess.Popen]:
         """The next block, on each of several `machines` of its kind, or else for each of `hospitals`."""
         kind, block = self.unread[guide].pop(0)
-        for theirs, ours in self.addresses.items():
+        for theirs, ours in self.placeholders.items():
             block = block.replace(theirs, ours)
         if kind == "hospital":
             return [self.type(name, block.replace("mercy", name)) for name in HOSPITALS]
@@ -106,7 +106,7 @@ def test_the_guides_lead_from_an_empty_folder_to_a_finished_study(tmp_path):
 
 def write_and_try_a_study(reader: Reader) -> None:
     guide, desk = ROOT / "docs/guides/data-scientist.md", reader.folder / "scientist"
-    desk.mkdir()
+    (desk / "code").mkdir(parents=True)
     for name, text in blocks(guide, "python") + blocks(guide, "toml"):
         (desk / name).write_text(text)
     for _ in ("init", "the first model", "dev with the trainer", "the trainer alone"):
@@ -132,9 +132,9 @@ def create_the_alliance(reader: Reader) -> None:
 
 def enrol_the_hospitals(reader: Reader) -> None:
     reader.run("hospital")
-    for name in HOSPITALS:
+    for number, name in enumerate(HOSPITALS):
         reader.carry(f"{name}/{name}.request", f"offline/{name}.request")
-        reader.carry("scientist/train.py", f"{name}/train.py")
+        reader.carry(f"scientist/icu-{number}.npz", f"{name}/icu.npz")
     reader.run("operator", hospitals=HOSPITALS)
     for name in HOSPITALS:
         for machine in ("operator", name):
@@ -147,17 +147,21 @@ def run_the_study(reader: Reader) -> None:
     for machine in ("offline", "operator"):
         for name in ("study.toml", "first.safetensors"):
             reader.carry(f"scientist/{name}", f"{machine}/{name}")
+    reader.carry("scientist/code", "offline/code")
+    agents = reader.start("hospital")
     reader.run("operator")
-    for machine in ("operator", *HOSPITALS):
-        reader.carry("offline/charter.json", f"{machine}/charter.json")
+    reader.carry("offline/charter.json", "operator/charter.json")
+    reader.run("operator")
+    [reader.placeholders["DIGEST"]] = re.findall(
+        r"--digest (\w+)", (reader.folder / "terminal.log").read_text()
+    )
     reader.run("hospital")
-    reader.run("operator")
-    until_the_end = reader.start("hospital") + reader.start("operator")
+    until_the_end = reader.start("operator")
     wait_for(lambda: reader.version() == 2, "the pause")
     reader.run("operator")
     reader.run("operator")
     wait_for(lambda: reader.version() >= 3, "a version after the pause")
     reader.run("operator")
     reader.finish(until_the_end)
-    assert reader.version() >= 3
+    assert reader.version() >= 3 and all(agent.poll() is None for agent in agents)
     reader.run("operator")

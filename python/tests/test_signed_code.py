@@ -121,7 +121,8 @@ def test_new_code_takes_one_command_to_start_and_one_at_each_of_six_hospitals(co
         wait_for(lambda site=site: "working for every study" in consortium.log(site), "the agent")
     digest = consortium.launch("sepsis", rounds=1)
     [pending] = consortium.run("approve --pending --kit a")["pending"]
-    assert (pending["study"], pending["digest"], pending["purpose"]) == ("sepsis", digest, "Predict sepsis")
+    assert (pending["study"], pending["digest"]) == ("sepsis", digest)
+    assert "| Predict sepsis\n" in consortium.attempt("approve --pending --kit a").stdout
     consortium.consent("sepsis", digest)
     approved_at = time.time()
     consortium.reach("sepsis", 1)
@@ -170,6 +171,25 @@ def test_a_hospital_with_last_weeks_code_sits_out_until_it_approves_the_revision
     assert consortium.moved("sepsis") == before + 2 * 0.5
     assert not any(map(consortium.has_exited, consortium.sites))
     consortium.verify()
+
+
+def test_new_code_in_the_middle_of_quick_rounds_mixes_with_no_old_code(consortium):
+    consortium.open()
+    consortium.serve()
+    consortium.consent("sepsis", consortium.launch("sepsis", rounds=1000))
+    steps = {consortium.signed_code(): 0.125}
+    for step in 0.5, -0.25:
+        consortium.reach("sepsis", consortium.status()["version"] + 1)
+        consortium.write_code(step)
+        consortium.sign_revision()
+        steps[consortium.signed_code()] = step
+        # The hospitals approve the file beforehand, so the next round invites them while their old trainers run.
+        consortium.approve(*SITES)
+        consortium.operate("study revise charter.json")
+        wait_for(lambda: consortium.audit("saved")[-1]["code"] == consortium.signed_code(), "its version")
+    consortium.operate("study stop")
+    expected = sum(steps[line["code"]] for line in consortium.audit("saved"))
+    assert consortium.moved("sepsis") == pytest.approx(expected, abs=0.02)
 
 
 def test_a_revision_mends_code_that_never_started(consortium):

@@ -72,7 +72,7 @@ pub fn list(code: &Code) -> String {
 pub fn show(code: &Code) -> String {
     let mut text = String::new();
     for (path, bytes) in code.files() {
-        text += &format!("\nThe file {}\n", visible(path));
+        text += &format!("\nThe file {}\n{}", visible(path), warn_of_encoding(bytes));
         match str::from_utf8(bytes) {
             Ok(source) => {
                 (1..).zip(lines(source)).for_each(|(number, line)| text += &quoted(&number.to_string(), line))
@@ -96,6 +96,7 @@ pub fn difference(old: &Code, new: &Code) -> String {
         };
         text += &format!("\nThe file {} {change}\n", visible(path));
         let Some(after) = after else { continue };
+        text += warn_of_encoding(after);
         let Ok(source) = str::from_utf8(after) else {
             text += &not_text(after);
             continue;
@@ -123,6 +124,21 @@ fn lines(source: &str) -> Vec<&str> {
     let ends = ends.filter(|&end| !source[end - 1..].starts_with("\r\n")).chain([source.len()]);
     let mut start = 0;
     ends.map(|end| &source[std::mem::replace(&mut start, end)..end]).filter(|it| !it.is_empty()).collect()
+}
+
+/// Python obeys such a comment in a file's first two lines. In UTF-7, plain letters can end a comment and begin a statement.
+fn warn_of_encoding(bytes: &[u8]) -> &'static str {
+    let source = String::from_utf8_lossy(bytes).to_lowercase();
+    let comments = lines(&source).into_iter().take(2).filter_map(|line| Some(line.split_once('#')?.1));
+    let mut named =
+        comments.flat_map(|it| it.split("coding").skip(1)).filter_map(|it| it.strip_prefix([':', '=']));
+    let is_plain =
+        |name: &str| ["utf-8", "utf8", "utf_8", "ascii"].iter().any(|it| name.trim_start().starts_with(it));
+    if named.all(is_plain) {
+        ""
+    } else {
+        "  WARNING: it declares another encoding than UTF-8, so Python may find other lines in it than are shown here.\n"
+    }
 }
 
 fn not_text(bytes: &[u8]) -> String {
@@ -176,6 +192,14 @@ mod tests {
         let shown = show(&code("# a note\rsend()\r\n\u{1b}[2K\u{202e}\u{3164}é"));
         let expected = "     1 | # a note\\r\n     2 | send()\n     3 | \\u{1b}[2K\\u{202e}\\u{3164}é\n";
         assert_eq!(shown, format!("\nThe file train.py\n{expected}"));
+    }
+
+    #[test]
+    fn an_encoding_that_could_hide_a_line_in_a_comment_is_pointed_out() {
+        let [plain, hiding] =
+            ["UTF-8", "utf-7"].map(|it| code(&format!("\n# -*- coding: {it} -*-\n# +AAo-send()")));
+        assert!(!show(&plain).contains("WARNING"));
+        assert!(show(&hiding).contains("WARNING") && difference(&plain, &hiding).contains("WARNING"));
     }
 
     #[test]

@@ -27,7 +27,7 @@ pub async fn list(kit_dir: &Path, output: Output) -> Result<()> {
                 (&charter.name, charter.terms_digest(), charter.revision_number());
             let what =
                 if revision == 0 { study.to_string() } else { format!("Revision {revision} of {study}") };
-            pending.push(json!({ "study": study, "digest": digest, "revision": revision, "purpose": charter.purpose, "code": charter.code() }));
+            pending.push(json!({ "study": study, "digest": digest, "revision": revision }));
             lines.push(format!(
                 "{what}: read it with `wardround approve --study {study} --digest {digest} --show`, and approve it without --show."
             ));
