@@ -183,7 +183,7 @@ def test_new_code_in_the_middle_of_quick_rounds_mixes_with_no_old_code(consortiu
         consortium.write_code(step)
         consortium.sign_revision()
         steps[consortium.signed_code()] = step
-        # The hospitals approve the file beforehand, so the next round invites them while their old trainers run.
+        # They approve the file beforehand, so the next round invites them while their old trainers run.
         consortium.approve(*SITES)
         consortium.operate("study revise charter.json")
         wait_for(lambda: consortium.audit("saved")[-1]["code"] == consortium.signed_code(), "its version")
