@@ -125,6 +125,8 @@ const FIRST_LONG_SEED: u64 = 1_000_000_000;
 impl Plan {
     /// Earlier seeds were pinned before there were operated ones, and keep their plans.
     pub const FIRST_OPERATED_SEED: u64 = 2_000_000_000;
+    /// Their charters name code. They are operated too.
+    pub const SEEDS_WITH_CODE: std::ops::Range<u64> = 2_500_000_000..3_000_000_000;
     /// These are operated too, so that steps of zeros meet going back.
     pub const FIRST_SEED_WITH_ZEROS: u64 = 3_000_000_000;
     /// From here on, studies count whole teams. Every other hundred of these seeds, from the second on, is operated.

@@ -6,7 +6,8 @@ use crate::env::Env;
 pub fn look(env: &Env) -> Finding {
     // A restored cluster has no replicas until it has formed.
     let study = env.log.study().filter(|_| !env.replicas().is_empty());
-    for file in study.into_iter().flat_map(|study| study.versions().files()) {
+    for file in study.into_iter().flat_map(|study| study.versions().files().chain(study.charter.body.code()))
+    {
         let (having, lacking): (Vec<_>, Vec<_>) = env
             .replicas()
             .iter()

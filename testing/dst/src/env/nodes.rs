@@ -95,7 +95,7 @@ impl Env {
             .filter(|node| node.is_ready())
             .for_each(|node| (node.has_lost_power, node.was_ever_ready) = (false, true));
         let ledger = &self.log.ledger;
-        let files = || ledger.studies().iter().flat_map(|study| study.versions().files());
+        let files = || ledger.studies().files();
         for (id, node) in self.nodes.iter_mut().filter(|(_, node)| node.is_damaged && node.is_ready()) {
             let is_whole = files().all(|hash| node.disk.durable_model(&hash).is_some());
             node.is_damaged = !is_whole && !ledger.cluster_config().aggregators.contains(id);

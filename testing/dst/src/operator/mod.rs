@@ -85,6 +85,9 @@ async fn start_studies() -> Result<(), Error> {
             settings: env.cast.settings.clone(),
             first_model: env.cast.first_model.bytes().clone(),
         });
+        if study.charter.body.trainer.is_some() {
+            client.keep_code(&study.charter, &study.settings, &crate::cast::code()).await?;
+        }
         client.start_study(&study, |_| {}).await?;
     }
     Ok(())

@@ -244,6 +244,10 @@ async fn fetch_a_backup(id: u64, folder: &Path) -> Result<Operation, Error> {
         sleep(Duration::from_millis(env::with(|env| env.draw(1..2_000)))).await;
         write(format!("{}/{}", backup::MODELS, version.hash), &fetch(version).await?);
     }
+    for &code in snapshot.code() {
+        write(format!("{}/{code}", backup::MODELS), &client.code(code).await?);
+        env::with(|env| env.coverage.reach("operator: backed up the code"));
+    }
     let lines = snapshot.audit_lines() as usize;
     let audit = client.retry(Duration::MAX, |node| async move {
         let audit = whole(node.audit(AuditQuery { from: 0, unsigned: true }).await?).await?;

@@ -28,6 +28,13 @@ fn every_promise_holds_whatever_the_operator_does_during_a_storm() {
 }
 
 #[test]
+fn signed_code_stays_on_a_majority_and_in_every_backup() {
+    let summary = runner(None).sweep(Plan::SEEDS_WITH_CODE.step_by(3).take(6), threads());
+    assert!(summary.failures.is_empty(), "{summary}");
+    assert!(summary.coverage.seeds_reaching("operator: backed up the code") > 0, "{summary}");
+}
+
+#[test]
 fn five_replicas_on_slow_links_go_on_after_a_storm() {
     let violations = runner(None).run(ONCE_STALLED, false).violations;
     assert!(violations.is_empty(), "{violations:?}");

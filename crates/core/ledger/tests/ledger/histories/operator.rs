@@ -160,9 +160,18 @@ impl History {
 
     fn revise(&mut self) {
         let (choice, cap) = (self.rng.random_range(0..4), self.rng.random_range(300..20_000));
+        let code = wardround_identity::Digest::of(&u32::to_le_bytes(cap));
+        if choice == 1 {
+            self.rig.apply(Command::KeepCode { code, storing_nodes: boot_ids(&[0, 1]) });
+        }
         self.revise_with(|charter, revision| match choice {
             0 => charter.max_weight = cap,
-            1 => revision.settings.rounds += 3,
+            1 => {
+                revision.settings.rounds += 3;
+                let terms =
+                    wardround_protocol::TrainerTerms { code, command: Vec::new(), packages: Vec::new() };
+                charter.trainer = Some(terms.into());
+            }
             2 => (charter.max_rounds, revision.exposes) = (charter.max_rounds - 1, Exposed::NOBODY),
             _ => revision.renews_teams = true,
         });
