@@ -78,10 +78,10 @@ pytest = folder="$$(mktemp -d -t pytest-XXXXXX)" && \
 
 suites: rust-tests rust-s3 rust-docs python-tests
 
-rust-tests: built tools
+rust-tests: built .tools/bin/cargo-nextest
 	$(NEXTEST)
 
-rust-s3: built tools
+rust-s3: built .tools/bin/cargo-nextest .venv-moto/ready
 	$(NEXTEST) --run-ignored only --test alliance s3_store
 
 rust-docs: built
