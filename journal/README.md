@@ -34,6 +34,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Limits on one site's update](limits.md)
 - [Versions that one site holds back](held-back.md)
 - [Sites are counted in fixed teams](teams.md)
+- [What teams cost, on real processes](price-of-teams.md)
 - [Teams that a study has lost sight of](lost-teams.md)
   - [A newcomer can be put beside sites that an earlier sum has shown](bug-newcomer-beside-exposed-sites.md)
   - [A restore from before the first round forgets the weights of a study that needs all its sites](bug-restore-forgets-weights.md)
