@@ -251,7 +251,7 @@ pub enum WithdrawalCause {
     /// The update held NaN or infinity, or moved a weight further than `max_abs_update`. A crafted model can make
     /// either depend on one patient, so the coordinator is not told which it was.
     OutOfRange,
-    /// The site rebooted after masking an update, and may not mask another.
+    /// The site has restarted, and may not use this round's masks. Or it lacks the update that an earlier seal has counted.
     UpdateLost,
     /// The site lost the keys that it had published.
     KeysLost,

@@ -14,13 +14,13 @@ use super::{
     Prepared, ProveJob, Proven, ReplyJob, TrainJob,
 };
 
-/// Something that happened. An input for a round that the site has left is ignored.
+/// Something that happened. An input for a round that the site has left is ignored, unless it ends a training that goes on.
 pub enum Input {
     /// The trainer's sample count changed. It takes effect with the next round.
     Samples(u64),
     /// The answer to the latest poll.
     SiteEvents(SiteEvents),
-    /// The result of [`Effect::Train`]. `base` is the model that was trained on.
+    /// The result of [`Effect::Train`]. `round` is the job's, and `base` is the model that was trained on.
     Trained { round: u64, base: Base, trained: Trained },
     /// The same in a study with differential privacy. There is no `update` if the site sends noise alone, and `delay`
     /// becomes the mask job's [fixed delay](MaskJob::fixed_delay).
@@ -46,8 +46,13 @@ pub enum Effect {
     Persist(Memory),
     /// Send this after the messages before it, and again until it is answered or the round is over.
     Send(SiteMessage),
-    /// Fetch the job's base version, check its hash, and train on it.
+    /// Fetch the job's base version, check its hash, and train on it, whatever rounds end meanwhile. A site that has
+    /// withdrawn after a reboot trains too, for the next attempt.
     Train(TrainJob),
+    /// The site has joined a further attempt with the update that it has, or that its trainer is still at work on.
+    KeepTraining { job: TrainJob, is_finished: bool },
+    /// Cancel the download and the training.
+    StopTraining,
     /// Fetch this step, if the site holds the version before. Nothing is trained on it, so nothing rests on its truth.
     KeepUp(KeepUp),
     /// Run this job to its end, whatever rounds end meanwhile. A site with noise deals only once it has the result.
@@ -70,7 +75,7 @@ pub enum Effect {
     Reply(Box<ReplyJob>),
     /// An inquest asks about a round of which the site has kept nothing, so it is suspended for a while.
     CannotAnswer { round: u64 },
-    /// Cancel the download, the training and the upload.
+    /// Cancel the upload.
     StopWork,
     /// Stop work as well, and drop the messages not yet answered.
     RoundOver,

@@ -9,7 +9,7 @@ use std::{fmt, io};
 
 use wardround_encoding::{Clipped, Contribution, Encoding, Measured, UpdateError, Upload};
 use wardround_identity::{Digest, Name};
-use wardround_model::{Base, Change, Reporter, Trained, Update};
+use wardround_model::{Base, Layout, Reporter, Trained, Update};
 use wardround_proofs::{CommittedNoise, Noised, Row, Rows, Stopped};
 use wardround_protocol::privacy::{Noise, Privacy};
 use wardround_protocol::{Encoder, MetricSlot, UploadFormat, WithdrawalCause, metric_row};
@@ -85,7 +85,9 @@ pub(super) enum Work {
         must_move: bool,
     },
     Unrounded {
-        update: Update,
+        /// `None` for noise alone.
+        update: Option<Arc<Update>>,
+        layout: Layout,
         noise: CommittedNoise<Noise>,
         key: Zeroizing<[u8; 32]>,
     },
@@ -106,11 +108,11 @@ pub(super) struct Planned {
     metrics: Words,
 }
 
-/// An update whose integers are worked out whenever a row is read, unless they have taken its place. They are the same
-/// each time.
+/// An update whose integers are worked out whenever a row is read. They are the same each time. The update itself stays as
+/// it is, since a further attempt may encode it under another plan.
 pub(super) struct PlannedUpdate {
     pub base: Base,
-    pub trained: Trained,
+    pub trained: Arc<Trained>,
     pub weight: u32,
     pub seed: u32,
 }
@@ -138,6 +140,14 @@ impl MaskJob {
         self.charge
     }
 
+    /// Has a study with differential privacy send noise alone. The budget may have run out since the update was trained.
+    pub fn without_update(mut self) -> Self {
+        if let (Work::Unrounded { update, .. }, Some(charge)) = (&mut self.work, &mut self.charge) {
+            (*update, charge.holds_update) = (None, false);
+        }
+        self
+    }
+
     /// With differential privacy, how long [`Self::round_update`] must seem to take.
     pub fn fixed_delay(&self) -> Option<Duration> {
         self.fixed_delay
@@ -146,8 +156,9 @@ impl MaskJob {
     /// Clips, rotates and rounds a noised study's update. It is the only step whose time may depend on that update.
     pub fn round_update(self) -> Self {
         let work = match (self.work, self.body.format.encoder()) {
-            (Work::Unrounded { update, noise, key }, Encoder::Noised(encoding, rotation)) => {
-                let rounded = Rounded(encoding.encode(&update, rotation, &key).into());
+            (Work::Unrounded { update, layout, noise, key }, Encoder::Noised(encoding, rotation)) => {
+                let update = update.unwrap_or_else(|| Update::zeros(&layout).into());
+                let rounded = Rounded(encoding.encode(&*update, rotation, &key).into());
                 Work::Rounded(noise.with_update(rounded, &self.body.seeds()))
             }
             (work, _) => work,
@@ -169,7 +180,7 @@ impl MaskJob {
 impl Work {
     fn encode(self, format: &UploadFormat) -> Result<(Integers, Clipped), MaskError> {
         match self {
-            Self::Planned { mut update, reporter, slot, ballot, mark_key, must_move } => {
+            Self::Planned { update, reporter, slot, ballot, mark_key, must_move } => {
                 let words = reporter.words(update.trained.evaluation.as_ref());
                 let metrics = metric_row(&slot.fill(&words, update.trained.is_blurred));
                 let (encoding, contribution) = update.under(format);
@@ -185,14 +196,8 @@ impl Work {
                 if must_move && upload.class() <= 1 {
                     return Err(MaskError::Idle);
                 }
-                let (marks, clipped, mut measured) =
+                let (marks, clipped, measured) =
                     (upload.marks(&mark_key), upload.clipped(), upload.into_measured());
-                let own = Arc::get_mut(&mut measured).expect("nothing shares it yet");
-                for (tensor, change) in update.trained.update.changes_mut().iter_mut().enumerate() {
-                    if let Change::Float32(values) = change {
-                        encoding.round_in_place(own, tensor, values, &update.base);
-                    }
-                }
                 Ok((Integers::Planned(Planned { update, measured, ballot, marks, metrics }.into()), clipped))
             }
             Self::Rounded(noised) => {

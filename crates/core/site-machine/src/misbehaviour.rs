@@ -60,6 +60,16 @@ pub enum Misbehaviour {
     VersionChanged { seen: Version, told: Version },
     #[error("it invited this site to round {joined}, and now says that its newest round is {newest}")]
     RoundWentBack { joined: u64, newest: u64 },
+    #[error("it asked for the updates of a training that is over, or has not begun")]
+    WrongTraining,
+    #[error("it asked for this site's update again, but with another model, other settings or another team")]
+    TrainingChanged,
+    #[error("it asked for the same updates again after the last seal that the protocol allows")]
+    TooManySeals,
+    #[error("it would count another update of {site} than a seal of the same training has counted")]
+    SecondUpdate { site: Name },
+    #[error("it would clip the same updates otherwise than in the sum that it has opened")]
+    ClippedOtherwise,
 
     #[error("it sent a notice before the one that it builds on")]
     OutOfOrder,

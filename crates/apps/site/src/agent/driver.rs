@@ -17,8 +17,8 @@ use wardround_identity::{Approval, Digest, Name, Time, codec};
 use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{
-    Cursor, KeepUp, KeptVersions, Poll, SiteEvent, SiteEvents, SiteMessage, Stage, Version, Withdrawal,
-    WithdrawalCause, Work,
+    Cursor, Invitation, KeepUp, KeptVersions, Poll, SiteEvent, SiteEvents, SiteMessage, Stage, Version,
+    Withdrawal, WithdrawalCause, Work,
 };
 use wardround_trainer::Trainer;
 use zeroize::Zeroizing;
@@ -59,6 +59,8 @@ pub(super) struct Driver<T, L> {
     receipts: Receipts,
     evidence: Evidence,
     training: Arc<Mutex<Training<T>>>,
+    /// Cancelled when the trainer's task is of no more use, which may be several rounds after it began.
+    training_stopped: CancellationToken,
     jobs: Jobs,
     tasks: JoinSet<TaskResult>,
     round: RoundTasks,
@@ -99,7 +101,7 @@ type TaskResult = Result<Option<Input>, Stopped>;
 #[derive(Default)]
 struct RoundTasks {
     over: CancellationToken,
-    /// Cancelled when the site should stop training and uploading, which includes the end of the round.
+    /// Cancelled when the site should stop uploading, which includes the end of the round.
     work_stopped: CancellationToken,
     /// Cancelled when the message last queued has its answer.
     last_message: Option<CancellationToken>,
@@ -153,6 +155,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
                 blur_secret,
             ))),
             jobs: Jobs { workers: Workers::default(), spending, uplink },
+            training_stopped: CancellationToken::new(),
             tasks: JoinSet::new(),
             round: RoundTasks::default(),
             replies: UnderWay::default(),
@@ -337,6 +340,8 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             }
             Effect::Send(message) => self.send(message),
             Effect::Train(job) => self.train(job),
+            Effect::KeepTraining { job, is_finished } => self.keep_training(job.invitation(), is_finished),
+            Effect::StopTraining => mem::take(&mut self.training_stopped).cancel(),
             Effect::KeepUp(advice) => self.keep_up(advice),
             Effect::DrawNoise(job) => {
                 self.jobs.workers.keep_priority = true;
@@ -473,22 +478,40 @@ impl<T: Trainer, L: Link> Driver<T, L> {
 
     fn train(&mut self, job: TrainJob) {
         let invitation = job.invitation();
-        self.terms_log.note(invitation);
-        let last_accepted = self.receipts.last_round();
-        let last_delivered = last_accepted.max(self.nodes.last_delivery());
-        self.left_out.note_invitation(invitation, self.nodes.work(), last_delivered);
+        self.note_invitation(invitation);
         info!(round = invitation.round, version = invitation.base.number, "invited; training");
-        self.nodes.note_work(invitation.round, Work::Fetching);
-        self.hold =
-            self.nodes.timing.hold(Duration::from_millis(invitation.expected_training_ms), invitation.quorum);
-        self.nodes.note_quorum(invitation.quorum);
+        // The leader lets a site that has restarted back in once it reports any work, so it reports none before its trainer is up.
+        if self.trainer_ready.is_cancelled() {
+            self.nodes.note_work(invitation.round, Work::Fetching);
+        }
         let (nodes, training, began) = (self.nodes.clone(), self.training.clone(), self.round_began);
-        let kept = self.kept_versions.clone();
-        self.spawn_until(self.round.work_stopped.clone(), async move {
+        let (kept, last_accepted) = (self.kept_versions.clone(), self.receipts.last_round());
+        self.spawn_until(self.training_stopped.clone(), async move {
             let mut training = training.lock().await;
+            nodes.note_work(job.invitation().round, Work::Fetching);
             training.begin_round(&nodes, job.invitation(), last_accepted);
             training.train(&nodes, job, kept, began).await.map(Some)
         });
+    }
+
+    fn keep_training(&mut self, invitation: &Invitation, is_finished: bool) {
+        self.note_invitation(invitation);
+        let (round, version) = (invitation.round, invitation.base.number);
+        if is_finished {
+            info!(round, version, "invited again; sending the same update");
+        } else {
+            info!(round, version, "invited again; the trainer goes on");
+        }
+        self.nodes.note_work(round, if is_finished { Work::Trained } else { Work::Training });
+    }
+
+    fn note_invitation(&mut self, invitation: &Invitation) {
+        self.terms_log.note(invitation);
+        let last_delivered = self.receipts.last_round().max(self.nodes.last_delivery());
+        self.left_out.note_invitation(invitation, self.nodes.work(), last_delivered);
+        self.hold =
+            self.nodes.timing.hold(Duration::from_millis(invitation.expected_training_ms), invitation.quorum);
+        self.nodes.note_quorum(invitation.quorum);
     }
 
     fn keep_up(&mut self, KeepUp { base, after_ms }: KeepUp) {
@@ -581,6 +604,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
 
     async fn wind_up(self) -> Result<(), Stopped> {
         self.study_over.cancel();
+        self.training_stopped.cancel();
         let Self { nodes, mut tasks, round, training, receipts, .. } = self;
         round.cancel();
         drop(receipts);

@@ -11,6 +11,7 @@ use super::spending::Spending;
 use super::stopped::Stopped;
 use super::training::uplink::Uplink;
 use super::update_log;
+use crate::budget::Allowance;
 use crate::machine::{Charge, Input, Keeping, MaskJob, NoiseJob, PrepareJob, ProveJob};
 use crate::workers::Workers;
 
@@ -36,6 +37,11 @@ impl Jobs {
 
     pub async fn mask(self, mut job: MaskJob, keeping: Keeping) -> Result<Input, Stopped> {
         let Self { workers, spending, .. } = self;
+        if let Some(Charge { terms, holds_update: true, .. }) = job.charge()
+            && spending.allowance(terms).await? == Allowance::NoiseAlone
+        {
+            job = job.without_update();
+        }
         if let Some(charge @ Charge { round, .. }) = job.charge()
             && blocking(move || spending.charge(&charge)).await?.is_err()
         {

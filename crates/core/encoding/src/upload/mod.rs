@@ -1,6 +1,5 @@
 //! A site's side: check an update, choose its noise, clip it and report its size. Its rows are then made on demand.
 
-mod in_place;
 mod rows;
 
 use std::fmt;
@@ -47,8 +46,6 @@ pub struct Upload<'a> {
 /// All that [`Encoding::encode`] learned by reading an update. It borrows nothing, and is as secret as the update.
 pub struct Measured {
     tensors: Vec<Prepared>,
-    /// For each tensor, its integers if it has been [rounded in place](Encoding::round_in_place).
-    rounded: Vec<Option<Vec<i32>>>,
     /// The words of the format noise, with a row for each tensor.
     noise_words: Stream,
     /// The words of the rounding, with a row for each tensor.
@@ -134,16 +131,7 @@ impl Encoding {
         let tensors = noises.into_iter().enumerate().map(prepare).collect();
         Ok(self.resume(
             contribution,
-            Measured {
-                tensors,
-                rounded: vec![None; extents.len()],
-                noise_words,
-                rounding_words,
-                sum_words,
-                class,
-                clipped,
-            }
-            .into(),
+            Measured { tensors, noise_words, rounding_words, sum_words, class, clipped }.into(),
         ))
     }
 

@@ -5,7 +5,6 @@ use std::ops::Range;
 use wardround_plan::LIFT;
 use wardround_proofs::{Row, Rows, Stopped};
 
-use super::in_place::widen;
 use super::{Measured, Upload};
 use crate::placement::Piece;
 use crate::rounding::{Elements, offset_of, random_words, round, round_to_digits};
@@ -31,9 +30,7 @@ impl Rows for Upload<'_> {
 impl Upload<'_> {
     fn write(&self, piece: Piece, chunk: &mut Chunk, integers: &mut [i64]) {
         let (depth, Range { start, end }) = (self.encoding.grids.arrays[piece.array].depth, piece.integers);
-        if let Some(Some(rounded)) = self.measured.rounded.get(piece.array) {
-            return widen(&rounded[start..end], integers);
-        } else if depth == 0 {
+        if depth == 0 {
             return self.write_digits(piece.array, start..end, chunk, integers);
         }
         let elements = if piece.is_further { start / depth..end.div_ceil(depth) } else { start..end };
@@ -82,7 +79,7 @@ impl Upload<'_> {
 
 impl Measured {
     /// Writes the digits of a tensor's loaded chunk, of which each value has `depth` further ones.
-    pub(super) fn round(&self, array: usize, depth: usize, chunk: &mut Chunk, digits: &mut [i64]) {
+    fn round(&self, array: usize, depth: usize, chunk: &mut Chunk, digits: &mut [i64]) {
         let Chunk { first, update, old, rooms: [for_noise, for_rounding], .. } = chunk;
         let (tensor, first, len, words) = (&self.tensors[array], *first, update.len(), random_words(depth));
         let random = self.noise_words.words(array, first, len, for_noise);

@@ -1,6 +1,6 @@
 //! When a round is given up for want of sites.
 //!
-//! An abort costs every site its training. So a round is given up at once if it can no longer finish, and otherwise
+//! An abort costs every site its upload. So a round is given up at once if it can no longer finish, and otherwise
 //! only at a deadline. Deadlines stand still during an outage, because no new round could start then either.
 //! `journal/giving-up.md` has the alternatives.
 

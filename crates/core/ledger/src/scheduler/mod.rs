@@ -11,6 +11,7 @@
 //! - `closing` has the rules by which a round with a quorum stops taking uploads.
 //! - `deadline` foresees how long those rules will wait for slow transfers.
 //! - `late_sites` limits the time for which a few sites can hold a round.
+//! - `returns` lets a site that has restarted back into a round.
 //! - `node_failures` lengthens the set-up and the time box when a node fails.
 //! - `turns` lengthens the time box of a site whose trainer has waited for those of other studies.
 
@@ -25,6 +26,7 @@ mod late_sites;
 mod lost_batches;
 mod node_failures;
 mod pace;
+mod returns;
 mod setup;
 mod start;
 mod turns;
@@ -206,7 +208,10 @@ impl SchedulerContext<'_> {
             Phase::Setup(setup) if setup.stage() == Stage::Keys => self.gather_keys(round),
             Phase::Setup(_) => self.gather_deals(round),
             Phase::Upload(intake) if intake.closed => None,
-            Phase::Upload(intake) => self.gather_uploads(round, intake),
+            Phase::Upload(intake) => {
+                let planned = self.gather_uploads(round, intake);
+                self.with_returning_sites(round, planned)
+            }
             Phase::Confirm(_) => give_up(AbortReason::TooFewConfirmations, self.waits.abort_timeout),
             Phase::Unmask(_) if round.completed_pass().is_some() => None,
             Phase::Unmask(_) if round.stage() == Stage::Reports => {

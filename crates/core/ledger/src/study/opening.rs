@@ -15,6 +15,9 @@ impl Study {
         if !self.is_scoring() {
             plan.clipping = self.opened_sums.next_clipping(plan.clipping);
         }
+        if let Some(opened) = self.rounds.attempts().training.as_ref().and_then(|kept| kept.opened_under) {
+            plan.clipping = Clipping { is_fixed: plan.clipping.is_fixed, ..opened };
+        }
         let terms = CohortTerms { graph: self.settings().graph, plan };
         let Some(round) = self.rounds.open_mut() else { return Outcome::NoOp };
         if round.has_lopsided_dealers() {

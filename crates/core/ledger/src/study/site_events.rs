@@ -44,6 +44,7 @@ impl Study {
             events,
             finished,
             kept_versions,
+            oldest_training: self.rounds.oldest_training(),
             pending_questions: Some(pending_questions),
             ..SiteEvents::nothing(cursor)
         })

@@ -5,7 +5,7 @@
 use wardround_identity::{Digest, PublicKey, Signed};
 use wardround_planted::{Bug, is_planted};
 use wardround_proofs::NoisePledge;
-use wardround_protocol::{Committee, Deal, Dealing, Holder, SiteMessage, Stage, binding};
+use wardround_protocol::{Committee, Deal, Dealing, Holder, SiteMessage, Stage, UpdateId, binding};
 use wardround_secagg::{ByHolderIndex, HolderIndex, LEAST_HOLDERS, MAX_HOLDERS};
 
 use crate::Misbehaviour;
@@ -57,9 +57,10 @@ impl Round {
         if turn.stage > Stage::Deal || turn.write_ahead.contribution.is_some() {
             self.undealt = None;
         } else if self.invited.charter().privacy.is_some() == noise.is_some()
+            && let Some(update) = turn.training.update_id()
             && let Some(committee) = self.undealt.take()
         {
-            let deal = self.deal(turn, &committee, noise)?;
+            let deal = self.deal(turn, &committee, noise, update)?;
             self.has_pledged = noise.is_some();
             turn.send(SiteMessage::Deal(deal));
         }
@@ -71,6 +72,7 @@ impl Round {
         turn: &Turn,
         committee: &Committee,
         noise: Option<NoisePledge>,
+        update: UpdateId,
     ) -> Result<Deal, Misbehaviour> {
         let checked = self.checked_committee()?;
         let (study, round, site) = (self.invited.study(), self.number(), turn.me.name.clone());
@@ -82,8 +84,6 @@ impl Round {
             .map_err(|_| Misbehaviour::UnusableCommittee)?;
         let (mask_key, weight) = (secrets.mask_key(), turn.write_ahead.weight);
         let (committee, possession) = (checked.digest, secrets.prove_mask_key(binding.as_bytes()));
-        let update =
-            wardround_protocol::UpdateId { training: self.invited.invitation().training.number, tag: 0 };
         let dealing = Dealing {
             study,
             round,

@@ -37,6 +37,8 @@ impl Round {
             && totals.contains(&weights.total);
         require(plausible, Misbehaviour::WrongWeights)?;
 
+        turn.training.check_clipping(context.plan.clipping)?;
+
         let masked_in = match &turn.write_ahead.contribution {
             Some(Contribution::Masked { upload, .. }) => Some(upload.body.context),
             _ => None,

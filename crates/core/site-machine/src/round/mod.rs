@@ -1,4 +1,4 @@
-//! What a site knows of the open round. All of it can be heard again after a reboot, except the update.
+//! What a site knows of the open round. All of it can be heard again after a reboot.
 
 mod committee;
 mod context;
@@ -12,13 +12,14 @@ use wardround_protocol::{Committee, Context, Endorsement, Keys, SiteMessage, Sta
 
 use self::committee::CheckedCommittee;
 use self::holder::{CheckedCohort, CheckedSeal};
+pub(crate) use self::update::LastOrder;
 use self::update::Update;
-pub(crate) use self::update::{Contents, LastOrder};
 use crate::invitation::Invited;
 use crate::kept::Kept;
 use crate::memory::WriteAheadRecord;
 use crate::noise::NoiseStock;
 use crate::peers::Peers;
+use crate::training::Training;
 use crate::{Effect, Identity, Misbehaviour};
 
 /// The two roles are independent: a site may play either, or both, and goes on holding after it withdraws.
@@ -45,6 +46,7 @@ pub(crate) struct Turn<'a> {
     /// The round's write-ahead record. Any change is durable before any of `effects` happens.
     pub write_ahead: &'a mut WriteAheadRecord,
     pub stage: Stage,
+    pub training: &'a mut Training,
     /// The last upload, if the site has all of it.
     pub kept: Option<&'a Kept>,
     pub noise: &'a mut NoiseStock,

@@ -1,4 +1,4 @@
-//! Phase 4, for a member of the cohort: train, mask once, prove once, and offer the same bytes until the round is sealed.
+//! Phase 4, for a member of the cohort: get the update, mask once, prove once, and offer the same bytes until the round is sealed.
 //!
 //! Two updates under one set of masks would reveal their difference. So a site masks only with secrets that it has drawn
 //! since its last boot, and the signed upload is recorded before its first byte leaves. The proof needs the update, which
@@ -7,13 +7,12 @@
 
 use std::mem;
 use std::sync::Arc;
-use std::time::Duration;
 
 use wardround_identity::Digest;
-use wardround_model::{Base, Reporter, Trained};
+use wardround_model::Reporter;
 use wardround_proofs::{Prover, Statement};
 use wardround_protocol::{
-    Obligation, Placed, Placement, SiteMessage, Upload, UploadFormat, Withdrawal, WithdrawalCause,
+    Obligation, Placed, Placement, SiteMessage, Stage, Upload, UploadFormat, Withdrawal, WithdrawalCause,
 };
 
 use crate::case::Case;
@@ -23,6 +22,7 @@ use crate::memory::{Contribution, only};
 use crate::misbehaviour::{SitOut, require};
 use crate::placement::CheckedPlacement;
 use crate::round::{Round, Turn};
+use crate::training::{Contents, Finished};
 use crate::{Effect, MaskJob, Masked, Misbehaviour, Outgoing, PrepareJob, ProveJob, Proven, TrainJob};
 
 /// Training runs while the cohort forms, so the update and its masks may come in either order.
@@ -48,18 +48,12 @@ pub(crate) struct LastOrder {
     has_repeated: bool,
 }
 
-/// What a site's training has made.
-pub(crate) enum Contents {
-    Plain(Trained),
-    Noised { update: Option<wardround_model::Update>, delay: Duration },
-}
-
 #[derive(Default)]
 enum State {
     #[default]
     Unstarted,
-    Training,
-    Trained(Base, Contents),
+    /// The site waits for its update, or for its masks.
+    Waiting,
     Masking,
     ToOffer(Outgoing),
     /// Kept even once accepted, because the batch that holds it may yet be lost.
@@ -78,18 +72,32 @@ enum Proof {
 }
 
 impl Round {
+    /// Takes up the invitation's training. `tag` is random, and names the site's update if it has none yet.
+    pub fn join_training(&self, turn: &mut Turn, tag: u32) -> Result<(), Misbehaviour> {
+        let (invitation, site) = (self.invited.invitation(), &turn.me.name);
+        turn.training.follow(invitation, site, turn.effects)?;
+        match turn.training.choose_update(invitation, site, tag, turn.write_ahead.weight) {
+            _ if turn.write_ahead.contribution.is_some() => {}
+            Some(weight) => turn.write_ahead.weight = weight,
+            None => {
+                turn.write_ahead.contribution = Some(Contribution::Withdrawn(WithdrawalCause::UpdateLost))
+            }
+        }
+        Ok(())
+    }
+
     /// Takes the step that is now possible, if any.
     pub fn proceed(&mut self, turn: &mut Turn) -> Result<(), SitOut> {
         self.deal_if_ready(turn)?;
         if matches!(self.update.state, State::Unstarted) {
             self.update.state = self.start(turn);
         }
-        if matches!(self.update.state, State::Training | State::Trained(..)) {
+        if matches!(self.update.state, State::Waiting) {
             self.prepare(turn)?;
             self.prepare_ahead(turn);
         }
         self.update.state = match mem::replace(&mut self.update.state, State::Done) {
-            State::Trained(base, contents) => self.mask(turn, base, contents)?,
+            State::Waiting => self.mask(turn)?,
             State::ToOffer(outgoing) => offer(turn, outgoing),
             waiting => waiting,
         };
@@ -105,26 +113,6 @@ impl Round {
         Ok(())
     }
 
-    pub fn trained(&mut self, turn: &mut Turn, base: Base, contents: Contents) -> Result<(), SitOut> {
-        if !matches!(self.update.state, State::Training) {
-            return Ok(());
-        }
-        let contents = match contents {
-            Contents::Plain(trained) if !trained.update.fits(base.layout()) => {
-                self.withdraw(turn, WithdrawalCause::WrongShape);
-                return Ok(());
-            }
-            // With noise, nothing that the trainer does may show.
-            Contents::Noised { update: Some(update), delay } if !update.fits(base.layout()) => {
-                Contents::Noised { update: Some(wardround_model::Update::zeros(base.layout())), delay }
-            }
-            fitting => fitting,
-        };
-        *turn.layout = Some(base.layout().clone());
-        self.update.state = State::Trained(base, contents);
-        self.proceed(turn)
-    }
-
     pub fn prepared(&mut self, turn: &mut Turn, prover: Box<Prover>) {
         if self.update.ordered.as_ref() == Some(prover.statement()) {
             self.update.prover = Some(prover);
@@ -137,7 +125,7 @@ impl Round {
         let (State::Masking, Some(context)) = (&self.update.state, &self.context) else { return None };
         let (context, threshold) = (context.digest(), self.committee.as_ref()?.threshold());
         let Made { hash, words, witness } =
-            masked.into_result().inspect_err(|&cause| self.withdraw(turn, cause)).ok()?;
+            masked.into_result().inspect_err(|&cause| self.give_up_update(turn, cause)).ok()?;
         let (format, own) = (&witness.body.format, self.update.own.as_ref()?);
         let (round, site, dealing) = (self.number(), turn.me.name.clone(), &own.member.dealing.body);
         let upload = turn.me.key.sign(Upload { study: self.invited.study(), round, site, context, hash });
@@ -160,7 +148,8 @@ impl Round {
     pub fn proven(&mut self, turn: &mut Turn, proven: Proven) -> Option<Kept> {
         let Proof::UnderWay(obligation, _) = mem::take(&mut self.update.proof) else { return None };
         let Proven { result, wraps, .. } = proven;
-        let proven = result.inspect_err(|_| self.withdraw(turn, WithdrawalCause::TrainerFailed)).ok()?;
+        let proven =
+            result.inspect_err(|_| self.give_up_update(turn, WithdrawalCause::TrainerFailed)).ok()?;
         let round = self.number();
         let (State::ToOffer(outgoing) | State::Offered(outgoing)) = &mut self.update.state else {
             return None;
@@ -178,8 +167,7 @@ impl Round {
 
     /// Whether the site's oldest noise is meant for this round.
     pub fn holds_noise(&self) -> bool {
-        self.has_pledged
-            && matches!(self.update.state, State::Unstarted | State::Training | State::Trained(..))
+        self.has_pledged && matches!(self.update.state, State::Unstarted | State::Waiting)
     }
 
     /// Whether the site has begun its words, and has yet to sign their trailer.
@@ -204,6 +192,7 @@ impl Round {
                 round: self.number(),
                 cause,
             }));
+            self.train_for_next_attempt(turn, cause);
         }
     }
 
@@ -216,6 +205,12 @@ impl Round {
         }
     }
 
+    /// The next attempt would fail in the same way with this update.
+    fn give_up_update(&mut self, turn: &mut Turn, cause: WithdrawalCause) {
+        turn.training.forget_update();
+        self.withdraw(turn, cause);
+    }
+
     fn stop(&mut self, turn: &mut Turn) {
         self.update = Update { state: State::Done, ..Update::default() };
         turn.effects.push(Effect::StopWork);
@@ -224,12 +219,14 @@ impl Round {
     fn start(&self, turn: &mut Turn) -> State {
         match turn.write_ahead.contribution.clone() {
             None => {
-                turn.effects.push(Effect::Train(TrainJob::new(
-                    &self.invited,
-                    &turn.me.name,
-                    turn.write_ahead.weight,
-                )));
-                State::Training
+                let (job, is_finished) = (self.train_job(turn), turn.training.finished().is_some());
+                let is_new = turn.training.begin_in(self.number());
+                turn.effects.push(if is_new {
+                    Effect::Train(job)
+                } else {
+                    Effect::KeepTraining { job, is_finished }
+                });
+                State::Waiting
             }
             Some(Contribution::Masked { upload, size }) => {
                 let kept = turn.kept.filter(|kept| kept.trailer.signed.body.is_for(&upload.body));
@@ -242,9 +239,22 @@ impl Round {
                     round: self.number(),
                     cause,
                 }));
+                self.train_for_next_attempt(turn, cause);
                 State::Done
             }
         }
+    }
+
+    /// The leader may let a site that has restarted back in, by a new attempt.
+    fn train_for_next_attempt(&self, turn: &mut Turn, withdrew: WithdrawalCause) {
+        let may_return = withdrew == WithdrawalCause::UpdateLost && turn.stage <= Stage::Upload;
+        if may_return && turn.training.begin_in(self.number()) {
+            turn.effects.push(Effect::Train(self.train_job(turn)));
+        }
+    }
+
+    fn train_job(&self, turn: &Turn) -> TrainJob {
+        TrainJob::new(&self.invited, &turn.me.name, turn.write_ahead.weight)
     }
 
     /// Checks the plan, and has the prover prepared. It reads nothing of the update, so a coordinator learns nothing from
@@ -286,23 +296,25 @@ impl Round {
         }
     }
 
-    fn mask(&mut self, turn: &mut Turn, base: Base, contents: Contents) -> Result<State, SitOut> {
+    /// Has the update encoded under this attempt's plan, and masked with this attempt's secrets.
+    fn mask(&mut self, turn: &mut Turn) -> Result<State, SitOut> {
+        let Some(Finished { base, contents }) = turn.training.finished().cloned() else {
+            return Ok(State::Waiting);
+        };
         let Some((context, format)) = self.context.as_ref().zip(self.update.format.take()) else {
-            return Ok(State::Trained(base, contents));
+            return Ok(State::Waiting);
         };
         let body = self.update.placement.take().expect("the format follows the placement").body(format);
         let (round, secrets, charter) = (context.round, &turn.write_ahead.secrets, self.invited.charter());
         let job = match (charter.privacy, contents) {
             (None, Contents::Plain(trained)) => {
                 let (base, trained) = if context.is_scoring {
-                    (
-                        base.only(|_| false),
-                        Trained {
-                            evaluation: trained.evaluation,
-                            ballot: trained.ballot,
-                            ..Trained::default()
-                        },
-                    )
+                    let scores = wardround_model::Trained {
+                        evaluation: trained.evaluation.clone(),
+                        ballot: trained.ballot,
+                        ..Default::default()
+                    };
+                    (base.only(|_| false), scores.into())
                 } else {
                     (base, trained)
                 };
@@ -333,8 +345,12 @@ impl Round {
                 };
                 // The cohort has a dealing with this site's secrets, so the site has pledged unless another run did.
                 let noise = self.has_pledged.then(|| turn.noise.take()).flatten().ok_or(SitOut::KeysLost)?;
-                let update = update.unwrap_or_else(|| wardround_model::Update::zeros(base.layout()));
-                let work = Work::Unrounded { update, noise, key: secrets.rounding_key() };
+                let work = Work::Unrounded {
+                    update,
+                    layout: base.layout().clone(),
+                    noise,
+                    key: secrets.rounding_key(),
+                };
                 MaskJob { round, body, work, charge: Some(charge), fixed_delay: Some(delay) }
             }
             _ => panic!("an update has noise if and only if its study has differential privacy"),

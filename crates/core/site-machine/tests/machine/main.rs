@@ -68,6 +68,8 @@ fn kinds(effects: &[Effect]) -> Vec<&'static str> {
         Effect::Mask(_) => "mask",
         Effect::Upload(_) => "upload",
         Effect::UploadedAgain { .. } => "again",
+        Effect::KeepTraining { .. } => "keep training",
+        Effect::StopTraining => "stop training",
         Effect::StopWork => "stop",
         Effect::RoundOver => "over",
         Effect::Caught { .. } => "caught",

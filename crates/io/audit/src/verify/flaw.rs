@@ -198,6 +198,10 @@ pub enum Flaw {
     ClippedOtherwise(u64),
     #[error("version {0} does not name the code of the charter in force")]
     OtherCode(u64),
+    #[error("round {0} asks for the updates of a training that is over")]
+    TrainingReused(u64),
+    #[error("the update of {0} has no tag, or is not the one that a seal of the same training has counted")]
+    SecondUpdate(Name),
     #[error("the sum of round {0} was opened although one of its sites outweighs the rest")]
     LopsidedSum(u64),
     #[error("{0} has two different weights in one round")]

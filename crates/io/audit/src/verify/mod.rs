@@ -15,6 +15,7 @@ mod round;
 mod rules;
 mod study;
 mod teams;
+mod training;
 
 use std::fmt;
 use std::io::BufRead;

@@ -20,6 +20,7 @@ use super::revisions::{Revisions, mended};
 use super::roster::Roster;
 use super::round::Round;
 use super::teams::TeamRecord;
+use super::training::Training;
 
 /// What became of the rounds and the updates of all studies. `accepted` is the sum of the four counts that follow it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize)]
@@ -70,6 +71,7 @@ pub(super) struct Study {
     pub inquests: Inquests,
     pub teams: TeamRecord,
     eras: Eras,
+    training: Training,
     revisions: Revisions,
     /// When the cluster was restored from a backup, if the root has not yet let the study go on.
     pub restored_at: Option<Time>,
@@ -106,6 +108,7 @@ impl Study {
             inquests: Inquests::default(),
             teams: TeamRecord::default(),
             eras: Eras::default(),
+            training: Training::default(),
             revisions: Revisions::default(),
             restored_at: None,
         }
@@ -131,6 +134,17 @@ impl Study {
         if let Event::Sealed { round, .. } | Event::Opened { round, .. } = line.event {
             self.round(round)?.check_none_is_shut_out()?;
         }
+        if matches!(
+            line.event,
+            Event::Saved { .. }
+                | Event::Scored { .. }
+                | Event::Restored { .. }
+                | Event::RestoreWaived { .. }
+                | Event::Revised { .. }
+                | Event::Aborted { reason: AbortReason::RejectedByValidation, .. }
+        ) {
+            self.training.end();
+        }
         let due_number = self.due_number.take();
         ensure(due_number.is_some() == matches!(line.event, Event::VersionsLost { .. }), Flaw::WrongGap)?;
         match line.event {
@@ -148,7 +162,8 @@ impl Study {
                 }
                 self.restore(version, from_version, hash, signature, root_key)?
             }
-            Event::Invited { round, base_version, quorum, sites, .. } => {
+            Event::Invited { round, base_version, quorum, sites, training } => {
+                self.training.invite(round, training)?;
                 self.awaits_vote = None;
                 self.invite(round, base_version, quorum, sites.clone(), line.seq, roster)?;
                 self.teams.check_whole(&sites, quorum, &self.charter)?;
@@ -163,13 +178,14 @@ impl Study {
                 self.teams.add(teams, from_study, &self.charter)?
             }
             Event::CohortFormed { round, context, .. } => self.round(round)?.form(context)?,
-            Event::Accepted { round, site, weight, context, hash, signature, .. } => {
+            Event::Accepted { round, site, weight, context, hash, signature, update } => {
                 let upload =
                     Signed { body: Upload { study: self.digest, round, site, context, hash }, signature };
                 roster.authorize(&upload, line.at)?;
                 self.round(round)?.accept(&upload.body)?;
                 self.round(round)?.weigh(&upload.body.site, weight)?;
                 self.teams.check_weight(&upload.body.site, weight)?;
+                self.training.accept(&upload.body.site, update)?;
                 tally.accepted += 1;
             }
             Event::Voided { round, sites } => {
@@ -178,6 +194,7 @@ impl Study {
             }
             Event::Sealed { round, sites } => {
                 self.round(round)?.seal(&sites)?;
+                self.training.seal(&sites);
                 let quorum = self.round(round)?.quorum;
                 self.teams.check_whole(&sites, quorum, &self.charter)?
             }
@@ -498,6 +515,7 @@ impl TryFrom<old::Study> for Study {
             inquests: old.inquests.into(),
             restored_at: old.retries.restored_at,
             eras: old.retries.into(),
+            training: Training::default(),
             revisions: Revisions::default(),
         })
     }

@@ -95,9 +95,10 @@ impl<L: Link> Nodes<L> {
         Some(Ok(bytes.slice(skipped as usize..)))
     }
 
-    /// Notes how far the site has got in this round, for its next polls to report.
+    /// Notes how far the site has got in this round, for its next polls to report. A training that began in an earlier
+    /// round counts for the latest.
     pub fn note_work(&self, round: u64, work: Work) {
-        self.polls.work.send_replace((round, work));
+        self.polls.work.send_modify(|latest| *latest = (latest.0.max(round), work));
     }
 
     /// Tells the node if the site finishes training during this poll, and the round's cohort is still open a moment

@@ -12,6 +12,7 @@ use wardround_identity::Name;
 use wardround_protocol::{AbortReason, Aborts, WithdrawalCause};
 
 use super::contested::Contested;
+use super::training::KeptTraining;
 use crate::Round;
 
 /// One failure may be chance.
@@ -38,6 +39,8 @@ pub(crate) struct Attempts {
     /// How many were repeated because a fixed bound would have clipped too many sites.
     pub held_by_bound: u32,
     pub(super) contested: Option<Contested>,
+    /// The training that the open round goes on with, or that the next may.
+    pub training: Option<KeptTraining>,
     /// For each site, how many rounds of the whole study failed for want of its shares. No decision depends on it.
     withheld: BTreeMap<Name, u32>,
 }
@@ -91,11 +94,14 @@ impl Attempts {
         self.withdrawals.clear();
         ended.withdrawals.values().for_each(|&cause| *self.withdrawals.entry(cause).or_default() += 1);
         self.note_misses(ended, reason);
-        self.note_wait_in_vain(ended, reason, lasted);
+        let has_waited_in_vain = self.note_wait_in_vain(ended, reason, lasted);
+        self.training =
+            KeptTraining::after_abort(self.training.take(), ended, reason, lasted, has_waited_in_vain);
     }
 
     /// Notes an abort that a longer wait might have avoided, since only such a one lengthens the waits of the next attempt.
-    fn note_wait_in_vain(&mut self, ended: &Round, reason: AbortReason, lasted: Duration) {
+    /// Returns whether the round was given up after a long wait for sites that could have completed it.
+    fn note_wait_in_vain(&mut self, ended: &Round, reason: AbortReason, lasted: Duration) -> bool {
         let (accepted, quorum) = ended.count();
         let owing = ended.owing().count();
         let could_have_finished = reason == AbortReason::TooFewUploads && accepted + owing >= quorum
@@ -110,9 +116,11 @@ impl Attempts {
             (Duration::from_millis(ended.invitation.expected_training_ms), LONG_WAIT);
         // A round that has its quorum is given up without the least wait.
         let least = if accepted >= quorum { Duration::ZERO } else { least };
-        if lacked_uploads && lasted >= time_box.saturating_mul(boxes).max(least) {
+        let has_waited_long = lacked_uploads && lasted >= time_box.saturating_mul(boxes).max(least);
+        if has_waited_long {
             ended.owing().for_each(|site| *self.overruns.entry(site.clone()).or_default() += 1);
         }
+        has_waited_long && (could_have_finished || reason == AbortReason::WindowRule)
     }
 
     /// A round that fails for want of sites must give some site a miss, or its retry could fail in the same way for ever.

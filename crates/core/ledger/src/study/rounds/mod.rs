@@ -4,10 +4,12 @@ mod attempts;
 mod contested;
 mod failures;
 mod times;
+mod training;
 mod uploads;
 
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Name, Time};
@@ -115,7 +117,21 @@ impl Rounds {
         }
     }
 
-    pub fn begin(&mut self, invitation: Invitation, sites: BTreeSet<Name>, audit: &mut Audit) {
+    /// The lowest number that the training of the open round, or of any later one, can have.
+    pub fn oldest_training(&self) -> u64 {
+        match (&self.open, &self.attempts.training) {
+            (Some(round), _) => round.invitation.training.number,
+            (None, Some(kept)) => kept.told.number,
+            (None, None) => self.last + 1,
+        }
+    }
+
+    /// Opens a round. It goes on with the last round's training if that can serve, whatever the invitation says.
+    pub fn begin(&mut self, mut invitation: Invitation, sites: BTreeSet<Name>, audit: &mut Audit) {
+        self.attempts.training.take_if(|kept| !kept.serves(&invitation));
+        if let Some(kept) = &self.attempts.training {
+            invitation.training = kept.told.clone();
+        }
         self.last = invitation.round;
         audit.record(Event::Invited {
             round: invitation.round,
@@ -143,8 +159,10 @@ impl Rounds {
 
     /// Ends the open round, and forgets the failed attempts before it.
     pub fn end_in_success(&mut self, counted: &[Name], shared: &mut Shared) -> Option<Round> {
+        let ended = self.open.take()?;
+        let lasted = shared.audit.at.since(ended.began) + self.earlier_attempts_lasted();
         self.forget_attempts();
-        self.end(counted, shared)
+        Some(self.end(ended, counted, lasted, shared))
     }
 
     /// Aborts the round of this number, and returns it, if it is under way. The caller writes the audit line.
@@ -152,9 +170,11 @@ impl Rounds {
         if round != self.last {
             return None;
         }
-        let ended = self.end(&[], shared)?;
-        self.attempts.note_abort(&ended, reason, shared.audit.at.since(ended.began));
-        Some(ended)
+        let ended = self.open.take()?;
+        let (lasted, earlier) = (shared.audit.at.since(ended.began), self.earlier_attempts_lasted());
+        self.attempts.note_abort(&ended, reason, lasted);
+        let lost = if self.attempts.training.is_some() { Duration::ZERO } else { earlier + lasted };
+        Some(self.end(ended, &[], lost, shared))
     }
 
     /// Leaves the open round out of a backup, since it holds shares, and returns its number.
@@ -171,6 +191,8 @@ impl Rounds {
     /// Moves the numbers on, as the first step of a restore from a backup.
     pub fn skip_for_restore(&mut self) {
         self.last += ROUNDS_SKIPPED;
+        // The backup may lack some of its seals.
+        self.attempts.training = None;
     }
 
     /// Goes on above every round that was played before this time, also in an earlier restore of the same backup.
@@ -193,12 +215,14 @@ impl Rounds {
         self.times.note_entry(self.open.as_ref(), wants_round, now);
     }
 
-    /// `counted` is sorted, and empty if the round aborted.
-    fn end(&mut self, counted: &[Name], shared: &mut Shared) -> Option<Round> {
-        let ended = self.open.take()?;
+    fn earlier_attempts_lasted(&self) -> Duration {
+        self.attempts.training.as_ref().map_or(Duration::ZERO, |kept| kept.lasted)
+    }
+
+    /// `counted` is sorted, and empty if the round aborted. The other sites that answered have `lost` so much time.
+    fn end(&mut self, ended: Round, counted: &[Name], lost: Duration, shared: &mut Shared) -> Round {
         ended.convict_charged_holders(shared.roster, shared.audit);
         self.failures.note_end(&ended);
-        let lasted = shared.audit.at.since(ended.began);
         for site in &ended.invited {
             let part = if counted.binary_search(site).is_ok() {
                 Part::Counted
@@ -212,8 +236,8 @@ impl Rounds {
             } else {
                 Part::LeftOut
             };
-            self.participation.note_round_end(site, ended.number(), part, lasted);
+            self.participation.note_round_end(site, ended.number(), part, lost);
         }
-        Some(ended)
+        ended
     }
 }

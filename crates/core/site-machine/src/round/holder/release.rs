@@ -39,6 +39,7 @@ impl Round {
             let weights = counted.map(|(member, _)| member.dealing.body.weight);
             let is_lopsided = self.invited.charter().is_lopsided(weights);
             require(!is_lopsided, Misbehaviour::LopsidedSum)?;
+            turn.training.note_opened(cohort.context().plan.clipping);
         }
         let message = match pass {
             Pass::Reports => SiteMessage::Release(turn.me.key.sign(cohort.mask_keys(&endorsed))),

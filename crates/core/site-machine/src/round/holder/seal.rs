@@ -4,7 +4,7 @@
 
 use wardround_disclosure::Teams;
 use wardround_identity::Signed;
-use wardround_protocol::{Confirm, Confirmation, Member, Seal, SiteMessage, Upload};
+use wardround_protocol::{Confirm, Confirmation, Member, Seal, SiteMessage, Training, Upload};
 use wardround_secagg::{ByRingIndex, HiddenSide};
 
 use super::CheckedCohort;
@@ -38,6 +38,8 @@ impl Round {
             check_teams(&counted, cohort, teams)?;
         }
         check_uploads(seal, cohort, &confirmation)?;
+        check_updates(&counted, cohort, &self.invited.invitation().training)?;
+        turn.training.note_sealed(self.number(), counted_members(&counted, cohort));
         let seal =
             self.seal.insert(CheckedSeal { confirmation: confirmation.clone(), counted, side: seal.side });
         let (confirmation, report_seeds) =
@@ -73,7 +75,7 @@ fn check_set(set: &[bool], cohort: &CheckedCohort, colluders: u32) -> Result<(),
 
 /// Every counted site has signed a context with this invitation, so all of them were told the same teams.
 fn check_teams(set: &[bool], cohort: &CheckedCohort, teams: &Teams) -> Result<(), Misbehaviour> {
-    let members = || cohort.members().iter().zip(set).filter(|(_, counted)| **counted).map(|(it, _)| it);
+    let members = || counted_members(set, cohort);
     let counted = teams.check_counted(members().map(Member::site)).map_err(Misbehaviour::BrokenTeam)?;
     let quorum = cohort.context().quorum;
     require(counted >= quorum as usize, Misbehaviour::SealBelowQuorum { counted, quorum })?;
@@ -81,6 +83,20 @@ fn check_teams(set: &[bool], cohort: &CheckedCohort, teams: &Teams) -> Result<()
         Some(member) => Err(Misbehaviour::WeightAgainstTeam { site: member.site().clone() }),
         None => Ok(()),
     }
+}
+
+/// Every counted site must have dealt for an update of this training, and for the same as in any earlier seal of it.
+fn check_updates(set: &[bool], cohort: &CheckedCohort, training: &Training) -> Result<(), Misbehaviour> {
+    match counted_members(set, cohort)
+        .find(|member| !training.admits(member.site(), member.dealing.body.update))
+    {
+        Some(member) => Err(Misbehaviour::SecondUpdate { site: member.site().clone() }),
+        None => Ok(()),
+    }
+}
+
+fn counted_members<'a>(set: &'a [bool], cohort: &'a CheckedCohort) -> impl Iterator<Item = &'a Member> {
+    cohort.members().iter().zip(set).filter(|(_, counted)| **counted).map(|(member, _)| member)
 }
 
 /// A site that is counted without having uploaded would pad the set, and leave fewer than a quorum in the sum.
