@@ -40,6 +40,7 @@ impl Coverage {
                     offence.as_object().and_then(|it| it.keys().next()).expect("an offence has a name");
                 self.reach(format!("convicted: {kind}"));
             }
+            Event::Invited { training: Some(_), .. } => self.reach("round: updates sent again"),
             Event::InquestOpened { .. } => self.reach("round: inquest opened"),
             Event::AggregatorBarred { false_sum: true, .. } => {
                 self.reach("aggregator: barred for a false sum")

@@ -63,6 +63,9 @@ pub struct Export {
 
 #[derive(Default)]
 pub struct Transcript {
+    /// The number of its training, and whether trainers at work were to begin again, as sites have heard them.
+    pub training: u64,
+    pub is_overdue: bool,
     /// The version that each invitation named.
     pub bases: Vec<Version>,
     pub committee: Option<Arc<Committee>>,
@@ -171,7 +174,11 @@ impl History {
     pub fn heard(&mut self, round: u64, event: &SiteEvent, authority: &Authority) {
         let round = self.round(round);
         match event {
-            SiteEvent::Invited(invitation) => round.bases.push(invitation.base),
+            SiteEvent::Invited(invitation) => {
+                round.bases.push(invitation.base);
+                (round.training, round.is_overdue) =
+                    (invitation.training.number, invitation.training.is_overdue);
+            }
             SiteEvent::Committee(committee) => round.committee = Some(committee.clone()),
             SiteEvent::Holding(holding) => round.holding = Some(holding.clone()),
             SiteEvent::Sealed(seal) => round.side_key = seal.side.map(|_| authority.side_key(seal)),

@@ -41,6 +41,8 @@ pub enum Promise {
     Privacy,
     /// A site masks one update, confirms one set, and never gives a dealer's mask key together with a seed.
     WriteAheadRecord,
+    /// An agent calls its trainer again for an update that it has finished only after a restart or a withdrawal.
+    TrainsOnce,
     /// A site pays for each noised upload before it signs it, and keeps to the charter's and its hospital's limits.
     Budget,
     /// Honest parties are never taken for liars.

@@ -58,7 +58,8 @@ impl TrainJob {
         Ok(Task {
             study: invitation.charter.body.name.to_string(),
             version: invitation.base.number,
-            round: invitation.round,
+            // The attempt's own number is not bound into the masks of a later attempt.
+            round: invitation.training.number,
             rounds: invitation.charter.body.max_rounds,
             last_counted: None,
             returns: invitation.returns.iter().map(|back| (back.version, back.from_version)).collect(),

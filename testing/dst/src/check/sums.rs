@@ -6,9 +6,9 @@ use wardround_protocol::Event;
 use super::{Finding, ensure};
 use crate::env::Env;
 
-/// What a site adds in a round. A total shows which sites are in it, and from which round.
-pub fn part(site: usize, round: u64) -> [f64; 2] {
-    [f64::from(1 << site), round as f64 - 1e15]
+/// What a site adds in a training. A total shows which sites are in it, and from which training.
+pub fn part(site: usize, training: u64) -> [f64; 2] {
+    [f64::from(1 << site), training as f64 - 1e15]
 }
 
 pub fn check(env: &Env) -> Finding {
@@ -16,7 +16,10 @@ pub fn check(env: &Env) -> Finding {
         let Event::Saved { round, version, hash, sites, .. } = event else { continue };
         let mut expected = [0.0, 0.0, sites.len() as f64];
         for site in sites.iter().filter_map(|site| env.cast.number_of(site)) {
-            expected.iter_mut().zip(part(site, *round)).for_each(|(total, value)| *total += value);
+            expected
+                .iter_mut()
+                .zip(part(site, env.history.study.rounds[round].training))
+                .for_each(|(total, value)| *total += value);
         }
         let bytes = env.history.files.get(hash).ok_or("a saved version was never on a disk")?;
         let model =

@@ -21,7 +21,7 @@ pub struct Site {
     /// When a node last read a piece of one of its uploads, and the most bytes that one request has brought.
     pub sending: (Ms, u64),
     pub spending: Spending,
-    /// The update that it last trained in each round of each study.
+    /// The update that it last made in each training of each study.
     pub trained: BTreeMap<(StudyNumber, u64), Vec<f32>>,
     pub notebook: Notebook,
 }

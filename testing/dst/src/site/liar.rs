@@ -55,7 +55,7 @@ impl Env {
                 charter: &self.cast.charter.body,
                 // The base only sets the noise in the last digits.
                 base: &self.cast.first_model,
-                update: own.trained.get(&(0, honest.round))?,
+                update: own.trained.get(&(0, self.history.study.rounds.get(&honest.round)?.training))?,
                 key: self.cast.site_kit(site).key.clone(),
                 secrets: memory_on(&own.state(0).ok()?)?
                     .decrypted(&self.cast.site_kit(site).key)

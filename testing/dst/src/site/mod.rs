@@ -37,8 +37,13 @@ fn start_agent(site: usize, study: StudyNumber) {
     // If the disk has failed, the machine is about to crash.
     let Ok(state) = env::with(|env| env.sites[site].state(study)) else { return };
     let agent = about(study, |env| {
-        Agent::new(env.cast.site_kit(site), env.cast.approval(site), state, RandomTrainer { site, study })
-            .with_trainer_of(Some(env.cast.charter.body.clone()))
+        Agent::new(
+            env.cast.site_kit(site),
+            env.cast.approval(site),
+            state,
+            RandomTrainer { site, study, finished: None },
+        )
+        .with_trainer_of(Some(env.cast.charter.body.clone()))
     });
     tokio::spawn(async move {
         let ending =

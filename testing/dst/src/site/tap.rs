@@ -193,7 +193,8 @@ impl Tap {
 
     /// The update under this round's upload. In a study with noise it may be zeros, and must have been paid for.
     fn values(&self, round: u64, env: &mut Env) -> Vec<f32> {
-        let trained = env.sites[self.site].trained.get(&(self.study, round)).cloned();
+        let training = env.history.round(round).training;
+        let trained = env.sites[self.site].trained.get(&(self.study, training)).cloned();
         if env.plan.noise.is_none() {
             return trained.expect("a site uploads what it has trained");
         }

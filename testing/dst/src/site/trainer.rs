@@ -7,13 +7,28 @@ use wardround_model::{Evaluation, Update};
 use wardround_protocol::numbering::step_of;
 use wardround_trainer::{Failure, Task, Trained, Trainer};
 
-use crate::env::studies::StudyNumber;
+use crate::Promise;
+use crate::env::studies::{StudyNumber, about};
 use crate::env::{self, Env};
 use crate::time::TRAINING_MS;
 
 pub struct RandomTrainer {
     pub site: usize,
     pub study: StudyNumber,
+    /// The last training in which this agent's trainer has moved the model.
+    pub finished: Option<u64>,
+}
+
+impl RandomTrainer {
+    fn check_second_call(&self, training: u64, env: &mut Env) {
+        let name = env.cast.site_kit(self.site).name();
+        let mut attempts = env.history.study.rounds.range(training..);
+        let has_a_reason =
+            attempts.any(|(&round, it)| it.is_overdue || env.history.has_withdrawn(&name, round));
+        if !has_a_reason && !env.sites[self.site].disk.has_failed() {
+            env.violate(Promise::TrainsOnce, format!("{name} is called again in training {training}"));
+        }
+    }
 }
 
 impl Trainer for RandomTrainer {
@@ -22,6 +37,9 @@ impl Trainer for RandomTrainer {
     }
 
     async fn train(&mut self, task: Task) -> Result<Trained, Failure> {
+        if self.finished == Some(task.round) && !task.is_scoring {
+            about(self.study, |env| self.check_second_call(task.round, env));
+        }
         let takes = env::with(|env| {
             // With noise, a trainer that is late or fails counts as zeros, so most must be quicker than the time box.
             let usual = if task.privacy.is_some() { TRAINING_MS / 4 } else { 2 * TRAINING_MS };
@@ -46,6 +64,9 @@ impl Trainer for RandomTrainer {
                 || env.is_stormy() && env.plan.is_idle_at(self.site, task.version)
             {
                 update.fill(0.0);
+            }
+            if !task.is_scoring && update.iter().any(|&value| value != 0.0) {
+                self.finished = Some(task.round);
             }
             // A restarted agent may score the best version in a round for which it has already trained.
             let (trained, round) = (&mut env.sites[self.site].trained, (self.study, task.round));

@@ -36,6 +36,8 @@ const HARMLESS: &[&str] = &[
     ".cursor.voidings",
     ".behind",
     ".finished",
+    // This can only make the site give up its update. It then refuses any further attempt with that training.
+    ".oldest_training",
     // A notice that is left out, repeated, moved or turned into `Closed` can only keep the site from a step.
     ".events",
     ".events[]",

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use wardround_fixtures::{CurrentStudy, zeros};
 use wardround_model::{DType, Model, Tensor, Trained, Update};
 use wardround_protocol::{
-    Charter, Enclosed, KeepUp, KeptVersions, Placement, Restoration, SiteEvent, SiteEvents, Stage, Steering,
-    StudyVersion,
+    Charter, Enclosed, Invitation, KeepUp, KeptVersions, Placement, Restoration, SiteEvent, SiteEvents,
+    Stage, Steering, StudyVersion, Training,
 };
 use wardround_secagg::Secrets;
 use wardround_site::machine::{Effect, Input, TrainJob};
@@ -147,9 +147,17 @@ impl Recording {
             .collect()
     }
 
-    /// The trainer here is as easy to steer as any can be: it submits zero if its job differs at all from the true one.
+    /// The trainer here is as easy to steer as any can be: it submits zero if its task differs at all from the true one. Only
+    /// its time left may differ, which a coordinator can shorten anyway.
     pub fn replay(&self, story: Vec<Input>) -> Outcome {
-        self.judge(&run(self.number, &self.charter, story, |job| self.truth.jobs.contains(job)))
+        let told = |job: &TrainJob| {
+            let blank = Invitation { round: 0, quorum: 0, extension_ms: 0, ..job.invitation().clone() };
+            let (teams, idle_sites) = Default::default();
+            let training = Training::new(blank.training.number);
+            (Invitation { teams, idle_sites, training, ..blank }, job.has_weight())
+        };
+        let true_tasks = Vec::from_iter(self.truth.jobs.iter().map(told));
+        self.judge(&run(self.number, &self.charter, story, |job| true_tasks.contains(&told(job))))
     }
 
     pub fn replay_with_idle_trainer(&self) -> Outcome {

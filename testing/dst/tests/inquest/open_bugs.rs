@@ -67,18 +67,6 @@ fn a_site_that_is_told_the_side_cannot_choose_that_of_every_version_unnamed() {
     );
 }
 
-/// Its state folder is whole.
-#[test]
-#[should_panic(expected = "known issue: reboot-costs-the-round")]
-fn a_needed_site_that_reboots_before_its_upload_does_not_cost_the_others_their_round() {
-    let mut alliance = Alliance::with_model(3, THREE, zeros(100));
-    alliance.run_until(|it| it.ledger.cursor().stage == Stage::Upload);
-    assert_eq!(alliance.ledger.round().unwrap().accepted(), 0);
-    alliance.hospitals[0].reboot();
-    alliance.save(1);
-    assert!(alliance.rounds_lost() == 0, "known issue: reboot-costs-the-round: all three trained again");
-}
-
 /// One holder of three keeps its shares back in about half of the rounds, and is online throughout.
 #[test]
 #[should_panic(expected = "known issue: unnamed-holders")]

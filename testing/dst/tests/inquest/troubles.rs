@@ -1,8 +1,11 @@
 //! Honest sites and honest coordinators that fail in the middle of an inquest.
 
-use wardround_protocol::Operation;
+use wardround_fixtures::zeros;
+use wardround_protocol::{Operation, Stage};
 
 use crate::*;
+
+const THREE: &str = "invite = 3\nquorum = 3";
 
 /// A liar that answers before its neighbours has a line too, and is left out.
 fn answers(alliance: &Alliance) -> usize {
@@ -88,4 +91,24 @@ fn a_reinstated_site_is_invited_again() {
     alliance.save(1);
     assert_eq!(invitations(&alliance), before + 1);
     assert_clean(&mut alliance);
+}
+
+/// Its state folder is whole.
+#[test]
+fn a_needed_site_that_reboots_before_its_upload_costs_no_other_site_its_training() {
+    let mut alliance = Alliance::with_model(3, THREE, zeros(100));
+    alliance.run_until(|it| it.ledger.cursor().stage == Stage::Upload);
+    assert_eq!(alliance.ledger.round().unwrap().accepted(), 0);
+    alliance.hospitals[0].reboot();
+    alliance.save(1);
+    assert_eq!(Vec::from_iter(alliance.hospitals.iter().map(|it| it.trainings)), [2, 1, 1]);
+}
+
+#[test]
+fn a_spoiled_sum_costs_no_site_its_training() {
+    let mut alliance = Alliance::with_model(3, THREE, zeros(100));
+    alliance.flips = 1;
+    alliance.save(1);
+    assert_eq!(alliance.rounds_lost(), 1);
+    assert!(alliance.hospitals.iter().all(|it| it.trainings == 1));
 }

@@ -185,12 +185,12 @@ impl Rig {
         formed
     }
 
-    /// Aborts the round, and prepares the next on the same version.
+    /// Aborts the round, and prepares the next on the same version, in which the site trains again.
     pub fn next_round(&mut self) {
         self.announce(Stage::Ended, []);
         self.forget_upload();
         self.state().offered = None;
-        self.play.invitation.round += 1;
+        self.play.next_round();
     }
 
     pub fn forget_upload(&self) {

@@ -93,7 +93,7 @@ async fn closing_or_a_new_round_cancels_a_hung_trainer() {
     let (mut rig, _) = Rig::running().await;
     rig.script.send_modify(|script| script.hangs = true);
     rig.invite().await;
-    rig.play.invitation.round += 1;
+    rig.play.next_round();
     rig.until(|_| rig.is_training()).await;
     rig.invite().await;
     rig.until(|_| rig.script.borrow().begun == 2).await;

@@ -10,13 +10,15 @@ use wardround_secagg::Pass;
 use crate::late_sites::{lacks_one_upload, timed};
 use crate::rig::*;
 
-/// The two sums then differ by one patient's record.
+/// After a rejection all sites train again. The two sums then differ by one patient's record.
 #[test]
 #[should_panic(expected = "known issue: retry-shows-records")]
 fn an_aborted_sum_is_not_opened_again_once_a_record_has_been_replaced() {
     let mut rig = Rig::new();
-    open_and_abort(&mut rig, 0..QUORUM);
+    rig.play_until(Stage::Unmask);
+    rig.order(wardround_ledger::Decision::Abort(wardround_protocol::AbortReason::RejectedByValidation));
     rig.update /= 2.0;
+    rig.train_again(0);
     let is_sealed = seals(&mut rig, 0..QUORUM);
     assert!(!is_sealed, "known issue: retry-shows-records: the same sites were sealed again");
 }

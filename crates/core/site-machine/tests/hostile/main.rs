@@ -3,6 +3,7 @@
 //! `tests/machine` tries each check on one site. Here an attack goes on as far as any site lets it, and ends with a look
 //! at all that the coordinator then holds. The last test breaks the sites, to show that the look can fail.
 
+mod again;
 mod coordinator;
 mod framing;
 mod inquest;
@@ -197,7 +198,7 @@ fn it_replays_an_earlier_round() {
 
     // Nor does any piece of it pass in the next round.
     let old_endorsement = liar.endorsement(&seal);
-    liar.play.invitation.round += 1;
+    liar.play.next_round();
     assert!(liar.tell(0..SITES, Stage::Keys, |play, _| play.invitation()).is_empty());
     liar.deal();
     let (next, first) = (liar.play.form(), liar.play.kits[0].name());
@@ -210,7 +211,7 @@ fn it_replays_an_earlier_round() {
         all(4..HOLDERS, ForgedConfirmation { holder_index: HolderIndex(0) })
     );
 
-    liar.play.invitation.round += 1;
+    liar.play.next_round();
     assert!(liar.tell(0..SITES, Stage::Keys, |play, _| play.invitation()).is_empty());
     let old_keys = liar.tell(0..SITES, Stage::Deal, |_, _| SiteEvent::Committee(committee.clone().into()));
     assert_eq!(old_keys, all(0..SITES, ForgedKeys { site: first }));

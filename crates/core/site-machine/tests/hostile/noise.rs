@@ -276,7 +276,7 @@ fn open_sum(
     colluders: Range<usize>,
     update: impl Fn(usize) -> Vec<f32>,
 ) -> (Play, Vec<f64>) {
-    play.invitation.round += 1;
+    play.next_round();
     play.sent = Sent::default();
     let mut liar = Coordinator::new(play);
     assert!(liar.tell(counted.clone(), Stage::Keys, |play, _| play.invitation()).is_empty());

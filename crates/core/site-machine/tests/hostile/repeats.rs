@@ -32,7 +32,7 @@ fn subtract_two_rounds() -> (f64, Vec<BTreeMap<usize, u32>>) {
     let (mut opened, mut warnings) = (Vec::new(), Vec::new());
     for counts_victim in [true, false] {
         liar = Coordinator::new(liar.play);
-        liar.play.invitation.round += 1;
+        liar.play.next_round();
         liar.play.sent = Sent::default();
         assert!(liar.tell(0..SITES, Stage::Keys, |play, _| play.invitation()).is_empty());
         liar.deal();
@@ -57,7 +57,7 @@ fn the_count_of_uploads_outlasts_a_reboot_and_a_new_version_number_and_ends_with
     let mut liar = Coordinator::new(Play::new());
     let mut upload = |change: fn(&mut Version)| {
         liar.play.reboot(VICTIM);
-        liar.play.invitation.round += 1;
+        liar.play.next_round();
         change(&mut liar.play.invitation.base);
         liar.play.sent = Sent::default();
         liar.tell(0..SITES, Stage::Keys, |play, _| play.invitation());

@@ -48,7 +48,7 @@ fn a_round_has_a_seed_if_and_only_if_its_study_has_noise() {
 fn noise_that_was_masked_is_never_pledged_or_masked_again() {
     let (mut play, mut pledges, mut noises) = (Play::private(8.0, 10), Vec::new(), Vec::new());
     for masks in [true, false, true, true] {
-        play.invitation.round += 1;
+        play.next_round();
         let (mut liar, formed) = dealt(play);
         pledges.push(liar.play.sent.deals[&VICTIM].dealing.body.noise.unwrap());
         if masks {

@@ -51,7 +51,7 @@ fn an_invented_holder_is_refused() {
 #[test]
 fn a_verified_name_does_not_vouch_for_another_key_in_a_later_round() {
     let mut play = Play::dealt();
-    play.invitation.round += 1;
+    play.next_round();
     play.tell_each(0..SITES, Stage::Keys, |play, _| play.invitation());
     let effects = show(&mut play, |play, holders| {
         let colluder = &play.kits[SITES - 1].key;

@@ -158,7 +158,7 @@ fn an_update_of_another_shape_is_withdrawn() {
 fn a_late_update_never_enters_the_next_round() {
     let mut play = Play::dealt();
     let late = play.trained(0.5);
-    play.invitation.round += 1;
+    play.next_round();
     play.tell_each(0..SITES, Stage::Keys, |play, _| play.invitation());
     play.tell_each(0..SITES, Stage::Deal, |play, _| SiteEvent::Committee(play.committee().into()));
     play.tell(0, Stage::Upload, [SiteEvent::Placement(play.placement(&play.form(), 0))]);
@@ -172,7 +172,7 @@ fn secrets_are_erased_when_the_round_ends_and_never_used_again() {
         (codec::encode(play.stored[0].secrets().unwrap())[..32].to_vec(), play.sent.keys[&0].clone());
     assert_eq!(kinds(&play.tell(0, Stage::Ended, [])), ["persist", "over"]);
     assert!(!codec::encode(&play.stored[0]).windows(seed.len()).any(|window| window == seed));
-    play.invitation.round += 1;
+    play.next_round();
     play.tell(0, Stage::Keys, [play.invitation()]);
     assert_ne!(play.sent.keys[&0].body.share_key, keys.body.share_key);
 }

@@ -55,7 +55,7 @@ fn a_key_that_went_ahead_is_on_no_disk_until_its_site_has_joined_the_round() {
 fn a_key_serves_only_the_round_for_which_it_was_offered() {
     let mut play = offered();
     let ahead = play.sent.keys[&0].body.share_key;
-    play.invitation.round += 1;
+    play.next_round();
     play.tell(0, Stage::Keys, [play.invitation()]);
     assert_ne!(play.sent.keys[&0].body.share_key, ahead);
 }

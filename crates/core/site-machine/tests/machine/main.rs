@@ -1,5 +1,6 @@
 //! The state machine against an honest coordinator, a lying one, and its own reboots.
 
+mod attempts;
 mod cohort_lies;
 mod committee_lies;
 mod encrypted_shares;

@@ -43,7 +43,7 @@ fn the_words_are_offered_before_the_proof_is_made_and_one_true_trailer_follows()
 fn from_its_second_round_on_a_site_prepares_its_prover_while_it_trains() {
     let (mut play, _) = words_sent();
     play.prove(0);
-    play.invitation.round += 1;
+    play.next_round();
     play.invite_and_deal();
     play.tell(0, Stage::Upload, [SiteEvent::Placement(play.placement(&play.form(), 0))]);
     assert!(matches!(play.proof_jobs[..], [(0, Effect::Prepare(_))]));
@@ -61,7 +61,7 @@ fn a_prover_is_prepared_before_the_cohort_forms_and_is_used_only_if_the_statemen
             if is_ahead && has_other_weight {
                 play.step(0, Input::Samples(7));
             }
-            play.invitation.round += 1;
+            play.next_round();
             play.invite_and_deal();
             assert_eq!(play.proof_jobs.len(), usize::from(is_ahead));
             let formed = play.form();

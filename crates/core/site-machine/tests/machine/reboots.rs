@@ -22,7 +22,7 @@ fn a_site_that_reboots_after_dealing_sends_the_same_keys_and_deals_no_more() {
     play.reboot(0);
     let effects =
         play.tell(0, Stage::Deal, [play.invitation(), SiteEvent::Committee(play.committee().into())]);
-    assert_eq!(kinds(&effects), ["keys", "withdraw"]);
+    assert_eq!(kinds(&effects), ["keys", "withdraw", "train"]);
     assert_eq!(play.sent.keys[&0], before);
 }
 
@@ -38,7 +38,7 @@ fn a_site_that_is_restored_to_before_its_upload_masks_no_second_update() {
     let effects = play.tell(0, Stage::Upload, play.story(&formed, 0));
     assert_eq!(
         (kinds(&effects), withdrawal(&effects)),
-        (vec!["withdraw"], Some(WithdrawalCause::UpdateLost))
+        (vec!["withdraw", "train"], Some(WithdrawalCause::UpdateLost))
     );
     assert_eq!(kinds(&play.train(0, 0.6)), NOTHING);
 }
@@ -71,7 +71,7 @@ fn a_withdrawal_outlasts_a_reboot() {
     let (mut play, formed) = Play::uploaded();
     play.step(0, Input::Failed { round: ROUND, cause: WithdrawalCause::UpdateLost });
     play.reboot(0);
-    assert_eq!(kinds(&play.tell(0, Stage::Upload, play.story(&formed, 0))), ["withdraw"]);
+    assert_eq!(kinds(&play.tell(0, Stage::Upload, play.story(&formed, 0))), ["withdraw", "train"]);
     assert_eq!(kinds(&play.train(0, 0.9)), NOTHING);
 }
 

@@ -203,6 +203,25 @@ impl Play {
         play
     }
 
+    /// Prepares the invitation to a round in which all sites train again.
+    pub fn next_round(&mut self) {
+        self.invitation.round += 1;
+        self.invitation.training = Training::new(self.invitation.round);
+    }
+
+    /// The same for a round that goes on with the training.
+    pub fn next_attempt(&mut self) {
+        self.invitation.round += 1;
+        self.sent = Sent::default();
+    }
+
+    /// The same after a seal that has counted every dealer.
+    pub fn next_attempt_after_a_seal(&mut self) {
+        let dealings = self.sent.deals.values().map(|deal| &deal.dealing.body);
+        self.invitation.training.sealed.extend(dealings.map(|it| (it.site.clone(), it.update.tag)));
+        self.next_attempt();
+    }
+
     pub fn privacy(&self) -> Privacy {
         self.invitation.charter.body.privacy.unwrap()
     }
@@ -507,6 +526,11 @@ pub fn site_events(cursor: Cursor, events: impl Into<Vec<SiteEvent>>) -> Input {
         kept_versions: None,
         oldest_training: 0,
     })
+}
+
+/// The news that no training up to this round goes on.
+pub fn end_of_trainings(cursor: Cursor) -> Input {
+    Input::SiteEvents(SiteEvents { oldest_training: cursor.round + 1, ..SiteEvents::nothing(cursor) })
 }
 
 fn boot(kit: &Kit, approved: Digest, memory: Memory, samples: u64) -> Site {

@@ -33,15 +33,16 @@ const MARGIN_SHARE: f64 = 0.05;
 const TIME_PER_VALUE: Duration = Duration::from_nanos(200);
 
 impl FixedSchedule {
-    /// `train` does the site's training. It is cut off if it is late.
+    /// `train` does the site's training. It is cut off if it is late. `round` is the one in which it is called.
     pub async fn train<F: Future<Output = Result<Trained, Failure>>>(
         &mut self,
         train: impl FnOnce(Task) -> F,
+        round: u64,
         mut task: Task,
         terms: Privacy,
         allowance: Allowance,
     ) -> Result<Input, Stopped> {
-        let (round, base) = (task.round, task.model.clone());
+        let base = task.model.clone();
         task.time_left = Some(task.time_left.unwrap_or_default().mul_f64(TRAINING_SHARE));
         let time = task.time_allowed(Duration::ZERO).unwrap_or_default();
         let margin = time.mul_f64(MARGIN_SHARE);

@@ -96,7 +96,17 @@ impl Attempts {
         self.note_misses(ended, reason);
         let has_waited_in_vain = self.note_wait_in_vain(ended, reason, lasted);
         self.training =
-            KeptTraining::after_abort(self.training.take(), ended, reason, lasted, has_waited_in_vain);
+            KeptTraining::after_abort(self.training.take(), ended, reason, lasted, has_waited_in_vain)
+                .filter(|_| !self.has_a_stuck_trainer(ended));
+    }
+
+    /// Whether a site has just withdrawn from its fourth, eighth or sixteenth round, and so on, other than for a restart. A
+    /// trainer may always fail on the same inputs, and a new training gives it another `round`.
+    fn has_a_stuck_trainer(&self, ended: &Round) -> bool {
+        let failed = ended.withdrawals.iter().filter(|(_, cause)| **cause != WithdrawalCause::UpdateLost);
+        failed
+            .map(|(site, _)| self.misses(site))
+            .any(|misses| misses >= USUAL_ATTEMPTS && misses.is_power_of_two())
     }
 
     /// Notes an abort that a longer wait might have avoided, since only such a one lengthens the waits of the next attempt.

@@ -111,7 +111,8 @@ impl KeptTraining {
 
     /// Whether a site that withdraws for this cause would do so in every further attempt with this training.
     fn cannot_go_on(&self, site: &Name, cause: WithdrawalCause) -> bool {
-        self.told.sealed.contains_key(site) || cause == WithdrawalCause::CoordinatorMisbehaved
+        self.told.sealed.contains_key(site)
+            || matches!(cause, WithdrawalCause::CoordinatorMisbehaved | WithdrawalCause::Idle)
     }
 }
 

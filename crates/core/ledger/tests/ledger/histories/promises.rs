@@ -10,7 +10,9 @@ use wardround_identity::{Digest, Name, Time};
 use wardround_ledger::{Command, Decision, Entry, Ledger, Study};
 use wardround_plan::{ClipNorm, Clipping};
 use wardround_protocol::numbering::step_of;
-use wardround_protocol::{AllianceEvent, BACKUP_LEASE, Event, Line, Operation, Retention};
+use wardround_protocol::{
+    AbortReason, AllianceEvent, BACKUP_LEASE, Event, Line, MOST_SEALS, Operation, Retention,
+};
 
 use super::ranking::Ranking;
 
@@ -26,6 +28,8 @@ pub enum Promise {
     /// A study that is given all that it asks for saves a version.
     GoesOn,
     LogVerifies,
+    /// A round goes on only with the last round's training, on its version, before a fifth seal and not after a rejection.
+    OneTraining,
     /// No site is in two teams, each has three sites or more, and every sealed set is whole teams with their weights. A
     /// revision names all sites of each team that it changes.
     WholeTeams,
@@ -52,6 +56,8 @@ pub struct Promises {
     versions: BTreeMap<u64, Version>,
     /// The highest numbers that any cluster has used, even one that was lost.
     last_round: u64,
+    /// The round that began the training that may go on, its version, and its seals.
+    training: Option<(u64, u64, u32)>,
     last_saved: u64,
     eras: BTreeMap<usize, Era>,
     teams: Vec<BTreeMap<Name, u32>>,
@@ -172,7 +178,21 @@ impl Promises {
         let patience = study.charter.body.best.as_ref().and_then(|rule| rule.patience);
         let has_run_out = patience.is_some_and(|most| self.ranking.misses >= most);
         match event {
-            Event::Invited { round, .. } => {
+            Event::Sealed { .. } => self.training.iter_mut().for_each(|(_, _, seals)| *seals += 1),
+            Event::Aborted { reason: AbortReason::RejectedByValidation, .. }
+            | Event::Revised { .. }
+            | Event::Alliance(AllianceEvent::ClusterRestored) => self.training = None,
+            _ => {}
+        }
+        match event {
+            Event::Invited { round, training, .. } => {
+                let may_go_on = self.training.is_some_and(|(first, version, seals)| {
+                    (Some(first), version) == (*training, newest) && seals < MOST_SEALS
+                });
+                self.require(Promise::OneTraining, training.is_none() || may_go_on, seen);
+                if training.is_none() {
+                    self.training = Some((*round, newest, 0));
+                }
                 let Course { is_finished, lacks_a_waiver, pause_at, .. } = self.course;
                 let is_paused = pause_at.is_some_and(|step| step_of(newest) >= step);
                 self.require(Promise::StandsStill, !(is_finished || lacks_a_waiver || is_paused), seen);

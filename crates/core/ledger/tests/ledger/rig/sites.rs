@@ -73,7 +73,7 @@ impl Rig {
             noise: None,
             update: wardround_protocol::UpdateId {
                 training: self.ledger.round().map_or(round, |it| it.invitation().training.number),
-                tag: 0,
+                tag: self.tags.get(&site).copied().unwrap_or(0),
             },
         };
         edit(&mut dealing);
@@ -161,6 +161,26 @@ impl Rig {
         };
         edit(&mut release);
         self.key(site).sign(release)
+    }
+
+    pub fn train_again(&mut self, site: usize) {
+        *self.tags.entry(site).or_default() += 1;
+    }
+
+    pub fn withdraw(&mut self, site: usize, cause: WithdrawalCause) {
+        self.send(
+            site,
+            SiteMessage::Withdraw(Withdrawal { study: self.study(), round: self.round(), cause }),
+        );
+    }
+
+    /// Withdraws the site if a seal has counted another update than it has now.
+    pub fn withdraw_if_update_is_lost(&mut self, site: usize) {
+        let sealed =
+            self.ledger.round().and_then(|round| round.invitation().training.sealed.get(&name(site)));
+        if sealed.is_some_and(|&tag| tag != self.tags.get(&site).copied().unwrap_or(0)) {
+            self.withdraw(site, WithdrawalCause::UpdateLost);
+        }
     }
 
     pub fn withdrawal(&self) -> SiteMessage {

@@ -18,6 +18,7 @@ type Act = fn(&mut Alliance);
 const ACTS: &[(Act, u32)] = &[
     (Alliance::start_some_agents, 4),
     (Alliance::change_samples, 2),
+    (Alliance::restart_an_agent, 4),
     (Alliance::switch_idleness, 3),
     (Alliance::act_on_a_member, 2),
     (Alliance::go_back, 2),
@@ -82,6 +83,12 @@ impl Alliance {
             true => self.rig.teams().choose(&mut self.rng).cloned().unwrap_or_default(),
             false => (0..self.rng.random_range(1..4)).map(|_| self.some_site()).collect(),
         }
+    }
+
+    /// Its trainer makes another update, which it tries to pass off even after a seal.
+    fn restart_an_agent(&mut self) {
+        let site = self.some_site();
+        self.rig.train_again(site);
     }
 
     fn start_some_agents(&mut self) {

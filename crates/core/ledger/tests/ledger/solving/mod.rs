@@ -32,6 +32,8 @@ const EVENTS: &[&str] = &[
     "broken team kept from the seal",
     "retry after an opened sum",
     "rejected model",
+    "update sent again after a seal",
+    "sealed update lost",
     "going back",
     "restore",
     "restore from before a team",

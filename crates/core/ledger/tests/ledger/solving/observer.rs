@@ -19,6 +19,9 @@ pub struct Observer {
     /// The weights of the uploads of the round under way, and the sites of its seal.
     accepted: Weights,
     sealed: Vec<usize>,
+    /// The tags of the updates that the round has accepted, and of those that a seal of its training has counted.
+    tags: BTreeMap<usize, u64>,
+    sealed_tags: BTreeMap<usize, u64>,
     /// The sums of updates, in which an idle site has no weight.
     updates: Vec<Weights>,
     /// The same with idle sites and scoring rounds, as the pooled figures and named sums have them.
@@ -144,6 +147,19 @@ impl Observer {
         }
     }
 
+    fn seal(&mut self, sites: Vec<usize>) {
+        for &site in &sites {
+            let tag = self.tags[&site];
+            if let Some(earlier) = self.sealed_tags.insert(site, tag) {
+                self.note("update sent again after a seal");
+                self.require("no two sums differ by one site's training", earlier == tag, || {
+                    format!("{site}")
+                });
+            }
+        }
+        self.sealed = sites;
+    }
+
     fn take(&mut self, line: &Value, idle: &BTreeSet<usize>) {
         let subject = || site(line["site"].as_str().unwrap());
         match line["kind"].as_str().unwrap() {
@@ -152,9 +168,18 @@ impl Observer {
                 self.shown = sites(&charter["shown_sites"]);
                 (self.has_named_sums, self.sites_of_totals) = (charter["sums"]["patients"].is_object(), None);
             }
-            "invited" => self.accepted.clear(),
-            "accepted" => _ = self.accepted.insert(subject(), line["weight"].as_u64().unwrap() as u32),
-            "sealed" => self.sealed = sites(&line["sites"]),
+            "invited" => {
+                self.accepted.clear();
+                if line["training"].is_null() {
+                    self.sealed_tags.clear();
+                }
+            }
+            "accepted" => {
+                self.accepted.insert(subject(), line["weight"].as_u64().unwrap() as u32);
+                self.tags.insert(subject(), line["update"].as_u64().unwrap());
+            }
+            "sealed" => self.seal(sites(&line["sites"])),
+            "withdrew" if line["cause"] == "update_lost" => self.note("sealed update lost"),
             "opened" => {
                 for &site in &self.sealed {
                     self.counted_in.entry(site).or_default().insert(line["study"].as_str().unwrap().into());

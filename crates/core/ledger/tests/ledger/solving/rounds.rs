@@ -37,6 +37,7 @@ impl Alliance {
         for &site in &sites {
             if self.is_at(Stage::Deal).is_some() {
                 self.deal(site, Some(site) == cheat);
+                self.rig.withdraw_if_update_is_lost(site);
             }
         }
         self.rig.decide(Decision::FormCohort);
