@@ -76,6 +76,8 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Deadlines live in the leader's memory](deadlines.md)
 - [When a round is given up](giving-up.md)
 - [Outages, required sites and busy disks](missing-sites.md)
+- [A training belongs to a version, and an upload to an attempt](sending-again.md)
+- [How a site that has restarted gets back into a round](getting-back-in.md)
 - [Taking out each of the leader's heuristics](heuristics.md)
 - [What a frozen node costs](frozen-nodes.md)
 - [A node that half works steps aside](sick-nodes.md)
@@ -645,6 +647,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [Blurred counts and rates had no stated error](bug-blurred-counts.md)
 - [A restart resets the schedule of a FLARE script that is launched once, and a Flower client's kept state](bug-restart-resets-a-clients-state.md)
 - [Signing took tensors for running statistics by their places or a part of their names](bug-guessed-statistics.md)
+- [A needed site that rebooted before its upload cost everyone's training](bug-reboot-costs-the-round.md)
 
 ## Bugs that are open
 
@@ -665,7 +668,6 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A missing site holds a round for a day, or a study of named sums for good](bug-required-site-missing.md)
 - [A named sum can show a single patient](bug-sums-show-patients.md)
 - [A needed holder that withholds its shares is not shut out](bug-unnamed-holders.md)
-- [A needed site that reboots before its upload costs everyone's round](bug-reboot-costs-the-round.md)
 - [A node that is cut off shows its status to revoked members](bug-revoked-staff.md)
 - [A node that is only somewhat slow does not step aside](bug-slow-node-stays.md)
 - [A node's memory grows with every version](bug-memory-grows.md)

@@ -11,7 +11,7 @@
 | A site with 99% of the cohort's weight does not upload | 0 | One `size_jumped` | 0 |
 | One site swings between attempts, while the others' updates shrink in some tensors | 1 | 2 | 1 |
 
-A repeat costs everyone's training. Those for `wrapped` and `too_coarse` follow an opened sum, so a study with few sites to spare [may then wait](bug-retry-waits-for-root.md) if one drops out.
+A repeat cost everyone's training, and [now costs only their uploads](sending-again.md). Those for `wrapped` and `too_coarse` follow an opened sum, so a study with few sites to spare [may then wait](bug-retry-waits-for-root.md) if one drops out.
 Release 0.3.0 cut an outlier's values to fit, had words of 32 bits, and answered any misfit with a second word.
 
 **The planned fix.** We know of none for outliers that costs an ordinary study nothing. A second word for the rows that wrapped would do it, but that is a step of the protocol, and needs its own review for leaks.

@@ -1,8 +1,8 @@
-# A needed site that reboots before its upload costs everyone's round
+# A needed site that rebooted before its upload cost everyone's training
 
-**This bug is open.**
+**The fix** is that [a further attempt sends the same updates](sending-again.md), so only the site that has restarted trains again. The rest of this entry is from before that.
 
-**How it shows.** An independent review listed it from reading (K60). One of three sites reboots after it has dealt, with its state folder whole. It withdraws, the round is aborted, and all three train again.
+**How it showed.** An independent review listed it from reading (K60). One of three sites reboots after it has dealt, with its state folder whole. It withdraws, the round is aborted, and all three train again.
 
 **The cause.** A site [may not mask with secrets from its disk](bug-restored-masks.md), since it cannot tell a reboot from a restored copy.
 
@@ -27,4 +27,4 @@ So only a fresh self seed will do, and the holders must then keep the old one ba
 
 The site's update is never stored, so it must train again under any design, and the others train beside it. A fix would save their work, but under a second of the study's time unless they are slower than that site. We would not change the seal for that without a cryptographer's review. [The design of the waits](missing-sites.md#every-site-is-required) has two more options.
 
-**The test.** `a_needed_site_that_reboots_before_its_upload_does_not_cost_the_others_their_round` in [`inquest/open_bugs.rs`](../testing/dst/tests/inquest/open_bugs.rs).
+**The tests.** `a_needed_site_that_reboots_before_its_upload_costs_no_other_site_its_training` in [`inquest/troubles.rs`](../testing/dst/tests/inquest/troubles.rs), and [`test_restarts.py`](../python/tests/test_restarts.py) on real processes.

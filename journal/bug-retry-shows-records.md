@@ -1,6 +1,6 @@
 # The retry of an aborted sum can show how a site's records have changed
 
-**This bug is open.**
+**This bug is open** where all sites train again after an opened sum: after a rejection by `--validate`, after four seals, or when a needed site has restarted since. Any other retry now [sends the same updates](sending-again.md), so its sum shows nothing new. The rest of this entry is from before that.
 
 **How it shows.** It is what is left of [V1](bug-repeated-step-shows-records.md). A sum is opened and then aborted, and its retry counts the same sites. If one of them has replaced a record meanwhile, the two sums differ by that change.
 The same holds for any change at a site whose weight is capped. The nodes see both sums, and so does an operator's `--validate` command. Hospitals and readers see only the saved one.
