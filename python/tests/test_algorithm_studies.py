@@ -32,11 +32,12 @@ for task in wardround.connect(samples=100):
 @pytest.mark.parametrize(
     "names",
     [("control", "control_change", "control_round", "contributors"), ("control", "control_change")],
-    ids=["today's terms", "those of 0.4.0"],
+    ids=["the terms of 0.5.0", "those of 0.4.0"],
 )
 def test_scaffold_reaches_the_optimum_after_going_back_and_after_a_control_is_damaged(mishaps, names):
     mishaps.write("train.py", SCAFFOLD)
-    sums = {name: scaffold.terms(32, 3)["sums"][name] for name in names}
+    known = scaffold.terms(32, 3)["sums"] | {"control_round": {"limit": 10**6}}
+    sums = {name: known[name] for name in names}
     mishaps.begin(parameters=32, sums=sums, max_abs_update=10.0, clip_norm="none")
     mishaps.advance(5)
     sign = "charter.json --root root --out"

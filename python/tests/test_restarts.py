@@ -7,6 +7,7 @@ import pytest
 
 from cluster import wait_for
 from scripted import SMALL_STEPS, error
+from wardround.algorithms import scaffold
 
 # It notes each call. On version 1, sites 0 and 1 train until they are told to end.
 HELD = """
@@ -48,3 +49,27 @@ def test_a_round_that_is_repeated_for_its_bound_calls_no_trainer(scripted):
     scripted.play(1, {"w": np.zeros(1000, np.float32)}, quorum=3, clip_norm="median")
     assert [line["cause"] for line in scripted.audit("recalibrated")] == ["no_median"]
     assert calls(scripted, 0) == {"s0": 1, "s1": 1, "s2": 1}
+
+
+SCAFFOLD = """
+from wardround.algorithms import scaffold
+slope = given["w"] - draw(10, site)
+new["w"] -= 0.1 * (slope + scaffold.correction(task, slope, samples=100, site=site, folder=f"notes/{site}"))
+while os.path.exists("notes/hold") and not task.cancelled:
+    __import__("time").sleep(0.05)
+"""
+
+
+def test_scaffold_does_not_take_the_last_versions_attempts_for_failed_trainings(scripted):
+    scripted.open(SCAFFOLD)
+    scripted.play(1, {"w": np.zeros(10)}, clip_norm="none", **scaffold.terms(10, 3))
+    scripted.write("notes/hold")
+    goal = scripted.allow(1)
+    for round in (2, 3):
+        wait_for(lambda round=round: len(scripted.audit("cohort_formed")) == round, "the cohort")
+        scripted.operate(f"study abort-round {round}")
+    (scripted.folder / "notes/hold").unlink()
+    scripted.wait_for_version(goal)
+    scripted.advance(1)
+    assert scripted.audit("invited")[3]["training"] == 2
+    assert np.linalg.norm(scripted.step(3)) > 0.01

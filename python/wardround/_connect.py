@@ -79,6 +79,7 @@ def _next_task(source: _Source, samples: int, sharded: bool) -> Task | None:
     task.pooled = pooled_from(model.pooled)
     task.rounds = message.get("rounds", task.rounds)
     task._last_counted = message.get("last_counted", task._last_counted)
+    task._earlier_trainings = message.get("earlier_trainings", 0)
     task._returns = message.get("returns", [])
     task.scoring = message.get("scoring", False)
     task._adds_up_ranks = sharded and turn.has_ranks

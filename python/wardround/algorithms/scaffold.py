@@ -34,8 +34,6 @@ Floats = NDArray[np.float64]
 log = logging.getLogger("wardround")
 
 _CONTROL = Kind("a control", b"", ".f64")
-# After a restore, a round's number begins with the time, and its last six digits go on counting.
-_ROUNDS = 10**6
 # In so few versions do the sites begin afresh only because one of them has not been drawn.
 _NEEDLESS_RESTARTS = 1e-3
 # A model is far off the optimum while the pooled gradient is above this share of a site's own.
@@ -47,8 +45,7 @@ _PATIENCE_IF_NEAR = 4
 def terms(parameters: int, sites: int, limit: float = 1e9) -> dict[str, Any]:
     """The study's keys. `limit` bounds each element of the gradient, summed over all sites' records."""
     array = {"shape": [parameters + 1 + sites], "limit": limit}
-    sums = {"control": array, "control_change": array, "control_round": {"limit": _ROUNDS}}
-    return {"sums": sums | _contributors.sums()}
+    return {"sums": {"control": array, "control_change": array} | _contributors.sums()}
 
 
 def correction(
@@ -97,12 +94,14 @@ def correction(
         change[:notes], change[notes + site] = new - old, new_note - note
     if not task._rank:
         task.add(control=total, control_change=change)
+    if "control_round" in task.sums:  # The terms of release 0.5.0 have this sum, which nothing reads.
+        task.add(control_round=0)
     _contributors.join(task)
 
-    if (aborted := _aborted_rounds(task)) >= 2 and aborted % 2 == 0:
+    if task.pooled and task._earlier_trainings >= 2 and task._earlier_trainings % 2 == 0:
         # At the optimum, rounding moves only some sites' weights, and such a round is aborted each time.
         # A round in which nobody moves is saved. But the aborts may have another cause, and a step of zeros
-        # may itself be refused, so the two kinds of attempt take turns.
+        # may itself be refused, so the two kinds of training take turns.
         return -slope
     last, holders = _file(folder, task, "correction"), int(np.count_nonzero(total[notes:]))
     if task.pooled and (stored := _load(last, notes + 1)) is not None and len(stored) == notes + 1:
@@ -159,17 +158,6 @@ def _has_a_stale_control(task: wardround.Task, total: Floats, slope: Floats, pat
     patience = np.where(seen[2] > _FAR_OFF * np.linalg.norm(slope), 1, _PATIENCE_IF_NEAR)
     versions = ((task.step - seen[1]) / patience)[notes != 0].max()
     return bool(holders * (absent / holders) ** versions < _NEEDLESS_RESTARTS)
-
-
-def _aborted_rounds(task: wardround.Task) -> int:
-    """How many rounds have begun from this version before. Every site gets the same number."""
-    if "control_round" not in task.sums:
-        return 0
-    task.add(control_round=task.round % _ROUNDS)
-    if not task.pooled:
-        return 0
-    last_saved = round(float(task.pooled["control_round"]) / _contributors.count(task.pooled))
-    return (task.round - 1 - last_saved) % _ROUNDS
 
 
 def _new_note(task: wardround.Task, limit: float, unlike: int) -> int:

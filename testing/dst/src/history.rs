@@ -63,7 +63,7 @@ pub struct Export {
 
 #[derive(Default)]
 pub struct Transcript {
-    /// The number of its training, and whether trainers at work were to begin again, as sites have heard them.
+    /// The number of its training, and whether trainers at work were overdue when it ended, as sites have heard them.
     pub training: u64,
     pub is_overdue: bool,
     /// The version that each invitation named.
@@ -176,8 +176,7 @@ impl History {
         match event {
             SiteEvent::Invited(invitation) => {
                 round.bases.push(invitation.base);
-                (round.training, round.is_overdue) =
-                    (invitation.training.number, invitation.training.is_overdue);
+                round.training = invitation.training.number;
             }
             SiteEvent::Committee(committee) => round.committee = Some(committee.clone()),
             SiteEvent::Holding(holding) => round.holding = Some(holding.clone()),

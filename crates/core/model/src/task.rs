@@ -14,7 +14,10 @@ pub struct Task {
     pub study: String,
     /// The version that `model` is.
     pub version: u64,
+    /// The round that began the training. All sites of a sum are told the same, in whichever attempt they are called.
     pub round: u64,
+    /// How often all sites have been called on this version before.
+    pub earlier_trainings: u32,
     /// The most versions that the study may save. It is the signed number, so that no operator can bend a trainer's schedule.
     pub rounds: u64,
     /// The last version of this study that counted the site. A trainer that carries state between rounds can tell by this

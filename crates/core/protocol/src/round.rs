@@ -294,14 +294,14 @@ impl Invitation {
             local_from,
             is_scoring,
             best,
+            training,
             round: _,
-            training: _,
             quorum: _,
             teams: _,
             idle_sites: _,
             extension_ms: _,
         } = self;
-        let task = (charter, base, expected_training_ms, trainer_settings, is_scoring);
+        let task = (charter, base, expected_training_ms, trainer_settings, is_scoring, training.earlier);
         Digest::of_value("wardround training inputs v1", &(task, contested_tensor, returns, local_from, best))
     }
 }

@@ -138,6 +138,9 @@ pub struct SiteEvents {
     pub kept_versions: Option<KeptVersions>,
     /// Every [training](crate::Training) with a lower number is over, so a site need not keep its update. 0 says nothing.
     pub oldest_training: u64,
+    /// A trainer that was called in this round or before, and is still at work, has been awaited in vain and may hang. The site
+    /// cancels it, and calls it again in its next attempt.
+    pub overdue_round: u64,
 }
 
 /// The way to an invitation's base version. The site checks it against that version's hash, as it does a download.
@@ -181,6 +184,7 @@ impl SiteEvents {
             model: None,
             kept_versions: None,
             oldest_training: 0,
+            overdue_round: 0,
         }
     }
 }

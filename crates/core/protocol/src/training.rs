@@ -14,11 +14,11 @@ pub const MOST_SEALS: u32 = 4;
 pub struct Training {
     /// The number of the round that began it.
     pub number: u64,
+    /// How many trainings on the same version came before it.
+    pub earlier: u32,
     /// The sites that a seal of this training has counted, each with the tag of its update. Such a site may send no other,
     /// or two sums could differ by its second training alone.
     pub sealed: BTreeMap<Name, u32>,
-    /// The last attempt has waited in vain, so a trainer that is still at work may hang, and begins again.
-    pub is_overdue: bool,
     /// How much of the time box earlier attempts have used, if this one keeps their deadline.
     pub used_ms: u64,
 }
@@ -35,7 +35,7 @@ pub struct UpdateId {
 impl Training {
     /// The training that begins with this round.
     pub fn new(round: u64) -> Self {
-        Self { number: round, sealed: BTreeMap::new(), is_overdue: false, used_ms: 0 }
+        Self { number: round, sealed: BTreeMap::new(), earlier: 0, used_ms: 0 }
     }
 
     /// Whether an attempt with this training may count that update of the site.

@@ -61,6 +61,7 @@ impl TrainJob {
             // The attempt's own number is not bound into the masks of a later attempt.
             round: invitation.training.number,
             rounds: invitation.charter.body.max_rounds,
+            earlier_trainings: invitation.training.earlier,
             last_counted: None,
             returns: invitation.returns.iter().map(|back| (back.version, back.from_version)).collect(),
             is_scoring: invitation.is_scoring,

@@ -58,6 +58,8 @@ struct Own {
     tag: u32,
     weight: u32,
     progress: Progress,
+    /// Whether the site has signed an upload of it. It then sends no other in this training.
+    was_sent: bool,
 }
 
 enum Progress {
@@ -90,10 +92,6 @@ impl Training {
         if let Some((site, _)) = self.sealed.iter().find(|&(site, tag)| told.sealed.get(site) != Some(tag)) {
             return Err(Misbehaviour::SecondUpdate { site: site.clone() });
         }
-        let is_other = self.update_id().is_some_and(|own| !told.admits(site, own));
-        if is_other || told.is_overdue && self.called_in().is_some() {
-            self.drop_update(effects);
-        }
         Ok(())
     }
 
@@ -106,10 +104,14 @@ impl Training {
         tag: u32,
         weight: u32,
     ) -> Option<u32> {
-        if !invitation.training.sealed.contains_key(site) {
-            self.own.get_or_insert(Own { tag, weight, progress: Progress::Unstarted });
+        let told = &invitation.training;
+        // Nothing that an invitation says makes the site give up an update that it has begun, or it could be made to send two.
+        self.own.take_if(|own| matches!(own.progress, Progress::Unstarted));
+        if !told.sealed.contains_key(site) {
+            self.own.get_or_insert(Own { tag, weight, progress: Progress::Unstarted, was_sent: false });
         }
-        self.own.as_ref().map(|own| own.weight)
+        let is_admitted = told.admits(site, self.update_id()?);
+        self.own.as_ref().filter(|_| is_admitted).map(|own| own.weight)
     }
 
     pub fn update_id(&self) -> Option<UpdateId> {
@@ -137,9 +139,20 @@ impl Training {
         if let Progress::Finished(finished) = &self.own.as_ref()?.progress { Some(finished) } else { None }
     }
 
-    /// Forgets an update that has failed. The site trains again in the next attempt, unless a seal has counted it.
+    pub fn note_sent(&mut self) {
+        self.own.iter_mut().for_each(|own| own.was_sent = true);
+    }
+
+    /// Forgets an update that has failed, so that the site trains again in the next attempt. One that was sent stays.
     pub fn forget_update(&mut self) {
-        self.own = None;
+        self.own.take_if(|own| !own.was_sent);
+    }
+
+    /// Cancels a trainer that has been at work since this round or longer.
+    pub fn cancel_if_called_by(&mut self, round: u64, effects: &mut Vec<Effect>) {
+        if self.called_in().is_some_and(|called_in| called_in <= round) {
+            self.drop_update(effects);
+        }
     }
 
     /// Ends the training if its number is below `oldest`.

@@ -432,6 +432,7 @@ fn task() -> Task {
         version: 3,
         round: 5,
         rounds: 9,
+        earlier_trainings: 0,
         last_counted: None,
         returns: Vec::new(),
         model: model.into(),

@@ -45,6 +45,9 @@ impl Link for Tap {
                 .events
                 .iter()
                 .for_each(|event| env.history.heard(site_events.cursor.round, event, &env.cast.authority));
+            if site_events.overdue_round > 0 {
+                env.history.round(site_events.overdue_round).is_overdue = true;
+            }
             if site_events.model.is_some() {
                 env.coverage.reach("quick: a model came with its invitation");
             }

@@ -38,6 +38,8 @@ const HARMLESS: &[&str] = &[
     ".finished",
     // This can only make the site give up its update. It then refuses any further attempt with that training.
     ".oldest_training",
+    // This can only cancel a trainer that is at work, which is then called with the same task.
+    ".overdue_round",
     // A notice that is left out, repeated, moved or turned into `Closed` can only keep the site from a step.
     ".events",
     ".events[]",

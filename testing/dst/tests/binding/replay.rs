@@ -153,7 +153,8 @@ impl Recording {
         let told = |job: &TrainJob| {
             let blank = Invitation { round: 0, quorum: 0, extension_ms: 0, ..job.invitation().clone() };
             let (teams, idle_sites) = Default::default();
-            let training = Training::new(blank.training.number);
+            let training =
+                Training { earlier: blank.training.earlier, ..Training::new(blank.training.number) };
             (Invitation { teams, idle_sites, training, ..blank }, job.has_weight())
         };
         let true_tasks = Vec::from_iter(self.truth.jobs.iter().map(told));

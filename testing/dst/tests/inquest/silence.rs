@@ -75,7 +75,9 @@ fn a_study_that_needs_every_site_goes_on_with_one_that_lost_its_state() {
     until_inquest(&mut alliance);
     lose_state(&mut alliance, 0);
     alliance.save(17);
-    assert_eq!((alliance.rounds_lost(), alliance.suspended()), (1, vec![]));
+    // The second is the attempt in which the site says that it lacks its update. Nobody trains or uploads in it.
+    assert_eq!((alliance.rounds_lost(), alliance.suspended()), (2, vec![]));
+    assert_eq!(alliance.hospitals[1].trainings, 19);
     assert_clean(&mut alliance);
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use wardround_plan::RepeatCause;
 use wardround_proofs::NoAnswer;
-use wardround_protocol::{Reply, Standing};
+use wardround_protocol::{Reply, Settings, Standing, Steering};
 use wardround_site::machine::Replied;
 
 use crate::lying_coordinator::ask;
@@ -25,8 +25,15 @@ pub fn steady(quorum: usize) -> Alliance {
     alliance
 }
 
-/// Runs until the inquest has just opened.
+/// Runs until the inquest has just opened. An amendment then has all sites train again, so that no version has the spikes.
 pub fn wrap(alliance: &mut Alliance, spiky: usize, spikes: f32) {
+    wrap_for_good(alliance, spiky, spikes);
+    let settings = alliance.ledger.study().unwrap().settings().clone();
+    let expected_training_ms = settings.expected_training_ms + 1;
+    alliance.steer(Steering::Amend(Settings { expected_training_ms, ..settings }));
+}
+
+fn wrap_for_good(alliance: &mut Alliance, spiky: usize, spikes: f32) {
     alliance.hospitals[..spiky].iter_mut().for_each(|site| site.spikes = spikes);
     assert_eq!(until_inquest(alliance).len(), SITES);
     alliance.hospitals.iter_mut().for_each(|site| site.spikes = 1.0);
@@ -63,6 +70,16 @@ fn an_honest_wrap_blames_no_site_and_no_node_even_if_a_sites_own_values_wrapped(
         assert_eq!(alliance.count(|it| matches!(it, Event::Suspended { .. })), 0);
         assert_harmless(&mut alliance);
     }
+}
+
+#[test]
+fn the_updates_of_a_wrapped_sum_are_answered_for_and_saved_with_no_more_training() {
+    let mut alliance = steady(5);
+    wrap_for_good(&mut alliance, 1, BEYOND_ITS_WORDS);
+    alliance.save(1);
+    assert_eq!((alliance.rounds_lost(), verdicts_on_nodes(&alliance)), (1, vec![false]));
+    assert_eq!(alliance.count(|it| matches!(it, Event::Answered { .. })), SITES);
+    assert!(alliance.hospitals.iter().all(|site| site.trainings == 4));
 }
 
 #[test]

@@ -30,6 +30,7 @@ pub struct State {
     pub finished: bool,
     pub pending_questions: wardround_protocol::PendingQuestions,
     pub round_age_ms: Option<u64>,
+    pub oldest_training: u64,
     /// Served to whoever asks for a version's file.
     pub model: Bytes,
     /// Served to whoever asks for a compact step.
@@ -245,7 +246,8 @@ impl Link for FakeNode {
             leader: None,
             model: None,
             kept_versions: None,
-            oldest_training: 0,
+            oldest_training: state.oldest_training,
+            overdue_round: 0,
         })
     }
 

@@ -242,6 +242,24 @@ async fn a_trainer_has_ten_seconds_to_exit_however_short_the_rounds_are() {
     assert!(rig.script.borrow().finished);
 }
 
+#[tokio::test(start_paused = true)]
+async fn each_attempt_with_one_update_has_new_noise_and_is_charged_until_the_budget_is_spent() {
+    let mut rig = approved();
+    rig.boot();
+    let mut pledges = Vec::new();
+    for attempt in 1..=UPLOADS + 1 {
+        let formed = upload(&mut rig).await;
+        assert_eq!(holds_update(&rig, &formed), attempt <= UPLOADS);
+        assert_eq!((paid(&rig), rig.script.borrow().begun), (attempt.min(UPLOADS).into(), 1));
+        let pledge = rig.play.sent.deals[&0].dealing.body.noise;
+        assert!(!pledges.contains(&pledge));
+        pledges.push(pledge);
+        let training = rig.play.invitation.training.clone();
+        rig.next_round();
+        rig.play.invitation.training = training;
+    }
+}
+
 fn approved() -> Rig {
     approved_for(Play::private(EPSILON, UPLOADS))
 }

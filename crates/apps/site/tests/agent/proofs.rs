@@ -95,7 +95,11 @@ async fn a_power_cut_between_the_words_and_the_trailer_ends_in_a_withdrawal_and_
     rig.until(|state| withdrew(state, WithdrawalCause::UpdateLost)).await;
     sleep(2 * PROOF).await;
     let words = rig.state().word_bytes;
-    assert_eq!((rig.script.borrow().begun, rig.state().bytes_in), (1, words));
+    assert_eq!(
+        (rig.script.borrow().begun, rig.state().bytes_in),
+        (2, words),
+        "it trains for the next attempt"
+    );
     assert!(std::fs::read(rig.path("masked-upload")).unwrap().is_empty());
 }
 

@@ -89,7 +89,7 @@ async fn a_site_whose_trainer_crashes_withdraws_and_still_releases_its_shares() 
 }
 
 #[tokio::test(start_paused = true)]
-async fn closing_or_a_new_round_cancels_a_hung_trainer() {
+async fn a_saved_version_or_a_new_training_cancels_a_hung_trainer() {
     let (mut rig, _) = Rig::running().await;
     rig.script.send_modify(|script| script.hangs = true);
     rig.invite().await;
@@ -98,6 +98,10 @@ async fn closing_or_a_new_round_cancels_a_hung_trainer() {
     rig.invite().await;
     rig.until(|_| rig.script.borrow().begun == 2).await;
     rig.announce(Stage::Confirm, [SiteEvent::Closed]);
+    sleep(SECOND).await;
+    assert!(rig.is_training(), "the round may yet be repeated");
+    rig.state().oldest_training = rig.play.invitation.round + 1;
+    rig.announce(Stage::Ended, []);
     assert!(rig.until(|_| !rig.is_training()).await < SECOND);
 }
 

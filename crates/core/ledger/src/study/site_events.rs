@@ -45,6 +45,7 @@ impl Study {
             finished,
             kept_versions,
             oldest_training: self.rounds.oldest_training(),
+            overdue_round: self.rounds.attempts().training.as_ref().map_or(0, |kept| kept.overdue_round),
             pending_questions: Some(pending_questions),
             ..SiteEvents::nothing(cursor)
         })

@@ -35,7 +35,7 @@ fn any_number_of_unsealed_attempts_and_four_sealed_ones_share_a_training() {
         assert_eq!(next_training(&mut rig).number, 1);
         abort_at(&mut rig, Stage::Confirm, AbortReason::TooFewConfirmations);
     }
-    assert_eq!(next_training(&mut rig), Training::new(11));
+    assert_eq!(next_training(&mut rig), Training { earlier: 1, ..Training::new(11) });
     assert_eq!(flaw_in_the_log(&mut rig), None);
 }
 
@@ -49,14 +49,14 @@ fn a_repeat_and_a_lost_sum_keep_the_training_and_a_rejection_and_an_amendment_en
     let kept = next_training(&mut rig);
     assert_eq!((kept.number, kept.sealed.len()), (1, QUORUM));
     abort_at(&mut rig, Stage::Unmask, AbortReason::RejectedByValidation);
-    assert_eq!(next_training(&mut rig), Training::new(4));
+    assert_eq!(next_training(&mut rig), Training { earlier: 1, ..Training::new(4) });
     rig.order(Decision::Abort(AbortReason::TooFewKeys));
     let settings = rig.ledger.study().unwrap().settings().clone();
     rig.steer(Steering::Amend(Settings {
         expected_training_ms: settings.expected_training_ms + 1,
         ..settings
     }));
-    assert_eq!(next_training(&mut rig), Training::new(5));
+    assert_eq!(next_training(&mut rig), Training { earlier: 2, ..Training::new(5) });
     assert_eq!(flaw_in_the_log(&mut rig), None);
 }
 
@@ -109,7 +109,9 @@ fn trainers_are_overdue_only_after_a_long_wait_that_no_withdrawal_has_ended() {
             rig.withdraw(0, WithdrawalCause::UpdateLost);
         }
         rig.order(Decision::Abort(AbortReason::TooFewUploads));
-        assert_eq!(next_training(&mut rig).is_overdue, !has_restarted);
+        rig.play_until(Stage::Keys);
+        let news = rig.ledger.site_events(&name(1), rig.poll()).unwrap();
+        assert_eq!((news.oldest_training, news.overdue_round), (1, u64::from(!has_restarted)));
     }
 }
 

@@ -137,6 +137,7 @@ impl Round {
         let obligation = format.obligation(&upload.body, own.ring_index, dealing);
 
         turn.write_ahead.contribution = Some(Contribution::Masked { upload: upload.clone(), size });
+        turn.training.note_sent();
         self.update.proof = Proof::AwaitingProver(obligation, witness);
         self.prove_if_ready(turn);
         self.update.state =

@@ -81,7 +81,8 @@ fn holders_confirm_no_seal_with_a_dealing_for_another_update_or_training() {
 
 #[test]
 fn a_kept_update_serves_no_other_model_settings_or_task() {
-    let changes: [fn(&mut Invitation); 6] = [
+    let changes: [fn(&mut Invitation); 7] = [
+        |it| it.training.earlier += 1,
         |it| it.base = Version { number: it.base.number + 1, hash: Digest::of(b"the next"), ..it.base },
         |it| it.base.number += 1,
         |it| it.trainer_settings = r#"{"steps":0}"#.into(),
@@ -118,6 +119,23 @@ fn a_site_cannot_be_made_to_forget_its_update_and_train_again_under_the_same_num
     liar.play.next_attempt();
     liar.play.invitation.training = first;
     assert_eq!(invite(&mut liar, VICTIM - 2..SITES), all(VICTIM - 2..SITES, Misbehaviour::WrongTraining));
+}
+
+/// Holders that have seen no seal would not notice its second update.
+#[test]
+fn a_false_tag_does_not_make_a_site_give_up_the_update_that_it_has_sent() {
+    let (mut liar, _) = after_a_seal();
+    let sent = liar.play.sent.deals[&VICTIM].dealing.body.update;
+    liar.play.next_attempt();
+    liar.play.invitation.training.sealed.insert(liar.play.kits[VICTIM].name(), !sent.tag);
+    invite(&mut liar, [VICTIM]);
+    liar.play.next_attempt();
+    liar.play.invitation.training.sealed.clear();
+    let effects = liar.play.tell(VICTIM, Stage::Keys, [liar.play.invitation()]);
+    assert!(
+        effects.iter().any(|it| matches!(it, Effect::KeepTraining { is_finished: true, .. })),
+        "{effects:?}"
+    );
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Further attempts with one training, under an honest coordinator.
 
-use wardround_protocol::{Cursor, SiteEvent, Stage, WithdrawalCause};
+use wardround_protocol::{Cursor, SiteEvent, SiteEvents, Stage, WithdrawalCause};
 use wardround_site_machine::{Effect, Input};
 
 use crate::play::*;
@@ -54,14 +54,17 @@ fn a_trainer_that_is_at_work_goes_on_into_the_next_attempt() {
 }
 
 #[test]
-fn an_overdue_attempt_calls_only_the_trainers_again_that_are_still_at_work() {
+fn after_a_wait_in_vain_only_the_trainers_that_are_still_at_work_are_called_again() {
     let mut play = dealt();
     let late = play.trained(0.5);
     play.train(1, 0.5);
+    let ended = Cursor { round: ROUND, stage: Stage::Ended, voidings: 0 };
+    let overdue = || Input::SiteEvents(SiteEvents { overdue_round: ROUND, ..SiteEvents::nothing(ended) });
+    assert_eq!(kinds(&play.step(0, overdue())), ["persist", "over", "stop training"]);
+    assert_eq!(kinds(&play.step(1, overdue())), ["persist", "over"]);
     play.next_attempt();
-    play.invitation.training.is_overdue = true;
-    assert_eq!(kinds(&invite(&mut play, 0)), ["persist", "over", "stop training", "keys", "train"]);
-    assert_eq!(kinds(&invite(&mut play, 1)), ["persist", "over", "keys", "keep training"]);
+    assert_eq!(kinds(&invite(&mut play, 0)), ["persist", "keys", "train"]);
+    assert_eq!(kinds(&invite(&mut play, 1)), ["persist", "keys", "keep training"]);
     play.invite_and_deal();
     place(&mut play, 0);
     assert_eq!(kinds(&play.step(0, late)), NOTHING);

@@ -525,6 +525,7 @@ pub fn site_events(cursor: Cursor, events: impl Into<Vec<SiteEvent>>) -> Input {
         model: None,
         kept_versions: None,
         oldest_training: 0,
+        overdue_round: 0,
     })
 }
 

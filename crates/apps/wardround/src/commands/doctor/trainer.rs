@@ -59,6 +59,7 @@ async fn start(trainer: &mut ChildTrainer, limit: Duration) -> Finding {
 pub fn first_task(study: &Definition, time_left: Option<Duration>) -> Task {
     let Definition { charter, settings, first_model } = study;
     Task {
+        earlier_trainings: 0,
         last_counted: None,
         returns: Vec::new(),
         samples: 0..=u64::MAX,

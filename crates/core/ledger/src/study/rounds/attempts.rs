@@ -41,6 +41,8 @@ pub(crate) struct Attempts {
     pub(super) contested: Option<Contested>,
     /// The training that the open round goes on with, or that the next may.
     pub training: Option<KeptTraining>,
+    /// How many trainings have begun.
+    trainings: u32,
     /// For each site, how many rounds of the whole study failed for want of its shares. No decision depends on it.
     withheld: BTreeMap<Name, u32>,
 }
@@ -48,6 +50,13 @@ pub(crate) struct Attempts {
 impl Attempts {
     pub(super) fn begin_next_version(&mut self) {
         *self = Self { withheld: std::mem::take(&mut self.withheld), ..Self::default() };
+    }
+
+    /// Has all sites train again, and returns how often they have done so on this version before.
+    pub(super) fn begin_training(&mut self) -> u32 {
+        self.training = None;
+        self.trainings += 1;
+        self.trainings - 1
     }
 
     /// Whether the last round failed only for its encoding, which the next will mend.

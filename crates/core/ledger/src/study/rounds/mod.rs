@@ -128,9 +128,9 @@ impl Rounds {
 
     /// Opens a round. It goes on with the last round's training if that can serve, whatever the invitation says.
     pub fn begin(&mut self, mut invitation: Invitation, sites: BTreeSet<Name>, audit: &mut Audit) {
-        self.attempts.training.take_if(|kept| !kept.serves(&invitation));
-        if let Some(kept) = &self.attempts.training {
-            invitation.training = kept.told.clone();
+        match self.attempts.training.as_ref().and_then(|kept| kept.continued_by(&invitation)) {
+            Some(continued) => invitation = continued,
+            None => invitation.training.earlier = self.attempts.begin_training(),
         }
         self.last = invitation.round;
         audit.record(Event::Invited {

@@ -24,6 +24,8 @@ pub(crate) struct KeptTraining {
     /// Those that have restarted during one of them.
     pub restarted: BTreeSet<Name>,
     seals: u32,
+    /// The last attempt that was given up for trainers that were still at work, or 0.
+    pub overdue_round: u64,
     /// How its opened sum was clipped. Its further sums must be clipped alike, which the holders check.
     pub opened_under: Option<Clipping>,
     /// How long its attempts have lasted.
@@ -31,9 +33,10 @@ pub(crate) struct KeptTraining {
 }
 
 impl KeptTraining {
-    /// Whether an invitation asks the trainers for the same work.
-    pub fn serves(&self, invitation: &Invitation) -> bool {
-        self.inputs == invitation.training_inputs()
+    /// The invitation with this training, if that asks the trainers for the same work.
+    pub fn continued_by(&self, invitation: &Invitation) -> Option<Invitation> {
+        Some(Invitation { training: self.told.clone(), ..invitation.clone() })
+            .filter(|it| it.training_inputs() == self.inputs)
     }
 
     /// The training after a round of it was aborted, or `None` if all sites must train again. `before` is the training as
@@ -52,7 +55,9 @@ impl KeptTraining {
         kept.sites.extend(ended.invited.iter().cloned());
         kept.restarted.extend(ended.restarted_sites().cloned());
         kept.lasted += lasted;
-        kept.told.is_overdue = has_waited_in_vain || reason == AbortReason::Operator;
+        if has_waited_in_vain || reason == AbortReason::Operator {
+            kept.overdue_round = ended.number();
+        }
         kept.told.used_ms = match reason {
             AbortReason::SiteReturned => kept.told.used_ms.saturating_add(lasted.as_millis() as u64),
             _ => 0,
@@ -72,6 +77,7 @@ impl KeptTraining {
             sites: BTreeSet::new(),
             restarted: BTreeSet::new(),
             seals: 0,
+            overdue_round: 0,
             opened_under: None,
             lasted: Duration::ZERO,
         }
