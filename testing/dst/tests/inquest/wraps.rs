@@ -18,7 +18,8 @@ const SITES: usize = 12;
 
 /// Every site is counted, and neighbours all the others.
 pub fn steady(quorum: usize) -> Alliance {
-    let study = format!("invite = {SITES}\nquorum = {quorum}\ncolluders = 1\n{ALL_NEIGHBOURS}");
+    let amendable = "amendable = { expected_training_s = [1, 2] }";
+    let study = format!("invite = {SITES}\nquorum = {quorum}\ncolluders = 1\n{amendable}\n{ALL_NEIGHBOURS}");
     let mut alliance = Alliance::with_model(SITES, &study, wardround_fixtures::zeros(120_000));
     alliance.counts_all = true;
     alliance.save(3);
