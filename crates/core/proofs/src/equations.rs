@@ -5,9 +5,10 @@ use curve25519_dalek::traits::IsIdentity;
 
 use crate::group::{Blinder, Point, Scalar, bases, public_sum};
 use crate::hash::Label;
+use crate::transcript::FalseProof;
 
 /// A sum of equations, each under its own factor of 128 bits. If one is false, the sum is the identity only by chance.
-pub(crate) struct Equations {
+pub struct Equations {
     factors: blake3::OutputReader,
     columns: Vec<Scalar>,
     generator: Scalar,
@@ -26,6 +27,25 @@ impl Equations {
             blinders: [Scalar::ZERO; 2],
             terms: Vec::new(),
         }
+    }
+
+    /// Checks a batch in one multiplication, and one by one if that fails. There is a digest of each statement with its
+    /// proof, and `read` adds the equations of the one at an index.
+    pub fn settle<T>(
+        digests: &[[u8; 32]],
+        read: impl Fn(usize, &mut Self) -> Result<T, FalseProof>,
+    ) -> Vec<Result<T, FalseProof>> {
+        let read = |index: usize| {
+            let mut equations = Self::new(&[digests.as_flattened(), &(index as u64).to_le_bytes()]);
+            read(index, &mut equations).map(|verified| (verified, equations))
+        };
+        let all = Vec::from_iter((0..digests.len()).map(read));
+        let all_hold =
+            all.iter().flatten().count() > 1 && Self::all_hold(all.iter().flatten().map(|read| &read.1));
+        let settle = |(verified, equations): (T, Self)| {
+            if all_hold || Self::all_hold([&equations]) { Ok(verified) } else { Err(FalseProof::DoesNotHold) }
+        };
+        all.into_iter().map(|read| read.and_then(settle)).collect()
     }
 
     /// Requires that `<vector, G>` under the blinding is the sum of `terms`.

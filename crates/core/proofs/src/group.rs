@@ -4,7 +4,7 @@ use std::sync::OnceLock;
 
 use curve25519_dalek::ristretto::{CompressedRistretto, RistrettoBasepointTable};
 use curve25519_dalek::traits::{MultiscalarMul, VartimeMultiscalarMul};
-pub(crate) use curve25519_dalek::{RistrettoPoint as Point, Scalar};
+pub use curve25519_dalek::{RistrettoPoint as Point, Scalar};
 use rand::CryptoRng;
 use rayon::prelude::*;
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
@@ -13,13 +13,13 @@ use crate::hash::Label;
 use crate::layout::Layout;
 
 /// The length of an encoded point or scalar.
-pub(crate) const ITEM_BYTES: usize = 32;
+pub const ITEM_BYTES: usize = 32;
 /// How many powers of two there are up to the longest row.
 pub(crate) const ROW_LENGTHS: usize = Layout::MAX_COLUMNS.ilog2() as usize + 1;
 
 /// The base that a blinding multiplies.
 #[derive(Clone, Copy)]
-pub(crate) enum Blinder {
+pub enum Blinder {
     /// For uploads.
     H = 0,
     /// For the edges and carries of blame.
@@ -28,7 +28,7 @@ pub(crate) enum Blinder {
 
 /// A fresh blinding with its multiple of the base. It hides one commitment.
 #[derive(Zeroize, ZeroizeOnDrop)]
-pub(crate) struct Blinding {
+pub struct Blinding {
     scalar: Scalar,
     point: Point,
 }
@@ -62,7 +62,7 @@ impl Blinding {
 }
 
 /// The bases `G_j` of the first `count` columns. A process derives them once.
-pub(crate) fn bases(count: usize) -> &'static [Point] {
+pub fn bases(count: usize) -> &'static [Point] {
     static BASES: [OnceLock<Vec<Point>>; ROW_LENGTHS] = [const { OnceLock::new() }; ROW_LENGTHS];
     let all = count.next_power_of_two().max(Layout::MIN_COLUMNS);
     // This must not use the thread pool: while it waited there, its thread could take up a task that needs the bases.
@@ -76,7 +76,7 @@ pub(crate) fn secret_sum(values: &[Scalar]) -> Point {
 }
 
 /// The sum of the products, in a time that depends on the scalars.
-pub(crate) fn public_sum(terms: &[(Scalar, &Point)]) -> Point {
+pub fn public_sum(terms: &[(Scalar, &Point)]) -> Point {
     /// Shorter sums take more time for each term, and these take about 5% more than the longest.
     const TERMS_PER_THREAD: usize = 1 << 12;
     let sum = |terms: &[(Scalar, &Point)]| {
@@ -100,12 +100,12 @@ pub(crate) fn public_row(values: &[i64]) -> Point {
     part(false) - part(true)
 }
 
-pub(crate) fn random_scalars(count: usize, rng: &mut dyn CryptoRng) -> Zeroizing<Vec<Scalar>> {
+pub fn random_scalars(count: usize, rng: &mut dyn CryptoRng) -> Zeroizing<Vec<Scalar>> {
     Zeroizing::new((0..count).map(|_| Scalar::random(rng)).collect())
 }
 
 /// `1, base, base², ...`
-pub(crate) fn powers(base: Scalar, count: usize) -> Vec<Scalar> {
+pub fn powers(base: Scalar, count: usize) -> Vec<Scalar> {
     std::iter::successors(Some(Scalar::ONE), |power| Some(power * base)).take(count).collect()
 }
 
@@ -115,7 +115,7 @@ pub(crate) fn inverse_power_of_two(bits: u8) -> Scalar {
 }
 
 /// The points that `bytes` hold, if each is in its one valid encoding.
-pub(crate) fn decode_points(bytes: &[u8]) -> Option<Vec<Point>> {
+pub fn decode_points(bytes: &[u8]) -> Option<Vec<Point>> {
     bytes.chunks(ITEM_BYTES).map(|bytes| CompressedRistretto::from_slice(bytes).ok()?.decompress()).collect()
 }
 

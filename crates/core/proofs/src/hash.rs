@@ -2,7 +2,7 @@
 
 /// What a hash is for.
 #[derive(Clone, Copy)]
-pub(crate) enum Label {
+pub enum Label {
     Layout,
     Statement,
     ColumnBase,
@@ -18,6 +18,13 @@ pub(crate) enum Label {
     Case,
     CarryProof,
     Rotation,
+    SharedProof,
+    RingLayout,
+    RingKey,
+    RingBlinding,
+    RingStatement,
+    RingProof,
+    RingTotal,
 }
 
 impl Label {
@@ -51,6 +58,13 @@ impl Label {
             Self::Case => "wardround proofs v1 case",
             Self::CarryProof => "wardround proofs v1 carry proof",
             Self::Rotation => "wardround proofs v1 rotation",
+            Self::SharedProof => "wardround proofs v1 shared proof",
+            Self::RingLayout => "wardround proofs v1 ring layout",
+            Self::RingKey => "wardround proofs v1 ring key",
+            Self::RingBlinding => "wardround proofs v1 ring blinding",
+            Self::RingStatement => "wardround proofs v1 ring statement",
+            Self::RingProof => "wardround proofs v1 ring proof",
+            Self::RingTotal => "wardround proofs v1 ring total",
         }
     }
 }

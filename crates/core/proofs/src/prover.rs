@@ -13,6 +13,7 @@ use crate::norm::{self, Witness};
 use crate::report;
 use crate::rows::{Rows, Stopped};
 use crate::seeds::Seeds;
+use crate::share::OwnShare;
 use crate::side::Side;
 use crate::statement::Statement;
 use crate::transcript::Writer;
@@ -77,7 +78,19 @@ impl Prover {
         values: &dyn Rows,
         rng: &mut dyn CryptoRng,
     ) -> Result<Proven, ProveError> {
-        self.run(seeds, class, values, None, rng)
+        self.run(seeds, class, values, None, None, rng)
+    }
+
+    /// The same, but against the first part's limit less `share`. The caller must verify the result, with its own proof.
+    pub fn prove_sharing(
+        self,
+        share: &OwnShare,
+        seeds: &Seeds,
+        class: Option<usize>,
+        values: &dyn Rows,
+        rng: &mut dyn CryptoRng,
+    ) -> Result<Proven, ProveError> {
+        self.run(seeds, class, values, None, Some(share), rng)
     }
 
     /// The same for a statement with [noise](crate::Limits::Noised).
@@ -90,7 +103,7 @@ impl Prover {
         if noised.signs != NoiseSigns::of(seeds) {
             return Err(ProveError::OtherStatement);
         }
-        self.run(seeds, None, &noised.update, Some(&noised.proven), rng)
+        self.run(seeds, None, &noised.update, Some(&noised.proven), None, rng)
     }
 
     fn run(
@@ -99,10 +112,13 @@ impl Prover {
         class: Option<usize>,
         values: &dyn Rows,
         noise: Option<&ProvenNoise>,
+        share: Option<&OwnShare>,
         rng: &mut dyn CryptoRng,
     ) -> Result<Proven, ProveError> {
         let (statement, layout) = (&self.statement, self.statement.layout());
-        let limits = own_limits(statement, class).ok_or(ProveError::OtherStatement)?;
+        let mut limits = own_limits(statement, class).ok_or(ProveError::OtherStatement)?;
+        limits[0] =
+            limits[0].checked_sub(share.map_or(0, |share| share.squares)).ok_or(ProveError::OverLimit)?;
         let blindings = blindings(statement, seeds, noise)?;
         let Committed { bytes: mut commitments, squares, bounds } = self.commit.commit(values, &blindings)?;
         let unused: Option<Vec<_>> =
@@ -129,8 +145,10 @@ impl Prover {
         let secrets =
             Secrets { values, bounds: &bounds, report: &report, blindings: &blindings, unused: &unused };
         let mut proof = noise.map(|noise| noise.proof.clone()).unwrap_or_default();
-        proof.extend(self.proofs.write(&upload, &secrets, rng)?);
-        Upload { proof: &proof, ..upload }.verify().map_err(|_| ProveError::Faulty)?;
+        proof.extend(self.proofs.write(share, &upload, &secrets, rng)?);
+        if share.is_none() {
+            Upload { proof: &proof, ..upload }.verify().map_err(|_| ProveError::Faulty)?;
+        }
         Ok(Proven { commitments, proof })
     }
 }
@@ -170,20 +188,23 @@ impl Proofs {
 
     pub fn write(
         self,
+        share: Option<&OwnShare>,
         upload: &Upload,
         secrets: &Secrets,
         rng: &mut dyn CryptoRng,
     ) -> Result<Vec<u8>, Stopped> {
-        let (layout, mut writer) = (upload.statement.layout(), Writer::new(upload.hasher()));
+        let layout = upload.statement.layout();
+        let mut writer = Writer::new(upload.proof_hasher(share.map(|share| &share.public)));
+        let mut share_blinding = share.map(|share| share.blinding);
         let mut report = self.report.zip(upload.statement.class_limits()).zip(layout.report_row());
         for ((prepared, rows), &unused) in self.parts.into_iter().zip(layout.parts()).zip(secrets.unused) {
-            // Only the first part has a report.
+            // Only the first part has a report or a share.
             let limit_blinding = match report.take() {
                 Some(((report, limits), row)) => {
                     report.prove(&mut writer, limits, secrets.report, &secrets.blindings[row])
                 }
                 None => Scalar::ZERO,
-            };
+            } - share_blinding.take().unwrap_or_default();
             let blindings = &secrets.blindings[rows.clone()];
             let bounds = secrets.bounds.get(rows.clone()).unwrap_or_default();
             let rows = &Vec::from_iter(rows.clone().map(|row| layout.row(row)));

@@ -44,7 +44,7 @@ const VALUES_PER_THREAD: usize = 1 << 15;
 
 /// Cuts `0..count` into ranges, works on them side by side, and returns the results in order. Each item stands for
 /// `values_each` values. A small job stays on the calling thread.
-pub(crate) fn in_ranges<T: Send, All: FromIterator<T>>(
+pub fn in_ranges<T: Send, All: FromIterator<T>>(
     count: usize,
     values_each: usize,
     work: impl Fn(Range<usize>) -> T + Sync,

@@ -69,12 +69,28 @@ impl Seeds {
         self
     }
 
+    pub fn context(&self) -> &[u8; 32] {
+        &self.context
+    }
+
+    pub fn ring_index(&self) -> u32 {
+        self.ring_index
+    }
+
+    /// The blinding of each of some ring rows, added up over the masks of all `sites`. Each site needs its self mask.
+    pub fn ring_blindings(sites: &[Self], rows: Range<usize>) -> Option<Zeroizing<Vec<Scalar>>> {
+        let own = sites.iter().map(|site| site.own.as_deref().map(|seed| Mask { seed, is_added: true }));
+        let masks =
+            own.collect::<Option<Vec<_>>>()?.into_iter().chain(sites.iter().flat_map(Self::pair_masks));
+        Some(signed_sums(Label::RingBlinding, masks, rows))
+    }
+
     /// Whether each of `rows` has its self mask or its report mask here.
     pub(crate) fn cover(&self, layout: &Layout, rows: &Range<usize>) -> bool {
         rows.is_empty() || [rows.start, rows.end - 1].iter().all(|&row| self.single(layout, row).is_some())
     }
 
-    pub(crate) fn has_neighbours(&self) -> bool {
+    pub fn has_neighbours(&self) -> bool {
         !self.pairs.is_empty()
     }
 
@@ -90,9 +106,11 @@ impl Seeds {
 
     /// The masks on one row.
     pub(crate) fn masks(&self, layout: &Layout, row: usize) -> impl Iterator<Item = Mask<'_>> {
-        self.single(layout, row)
-            .into_iter()
-            .chain(self.pairs.keys().filter_map(|&neighbour| self.pair(neighbour)))
+        self.single(layout, row).into_iter().chain(self.pair_masks())
+    }
+
+    fn pair_masks(&self) -> impl Iterator<Item = Mask<'_>> {
+        self.pairs.keys().filter_map(|&neighbour| self.pair(neighbour))
     }
 
     /// The blinding of each of `rows`, added up over the masks of all `sites`.

@@ -17,14 +17,14 @@ pub enum FalseProof {
 }
 
 /// The hash of the statement and of all messages so far.
-pub(crate) struct Challenges(blake3::Hasher);
+pub struct Challenges(blake3::Hasher);
 
-pub(crate) struct Writer {
+pub struct Writer {
     pub challenges: Challenges,
     bytes: Vec<u8>,
 }
 
-pub(crate) struct Reader<'a> {
+pub struct Reader<'a> {
     pub challenges: Challenges,
     rest: &'a [u8],
 }

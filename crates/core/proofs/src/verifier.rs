@@ -11,6 +11,7 @@ use crate::hash::Label;
 use crate::noise_signs::NoiseSigns;
 use crate::norm::{self, Claim, Shape};
 use crate::report;
+use crate::share::Share;
 use crate::statement::Statement;
 use crate::transcript::{FalseProof, Reader};
 
@@ -51,21 +52,7 @@ pub fn verify_batch(uploads: &[Upload]) -> Vec<Result<Verified, FalseProof>> {
     let digests = Vec::from_iter(
         uploads.iter().map(|upload| *upload.hasher().update(upload.proof).finalize().as_bytes()),
     );
-    let read = |(index, upload): (u64, &Upload)| {
-        let mut equations = Equations::new(&[digests.as_flattened(), &index.to_le_bytes()]);
-        upload.read(&mut equations).map(|verified| (verified, equations))
-    };
-    let all = Vec::from_iter((0..).zip(uploads).map(read));
-    let all_hold =
-        all.iter().flatten().count() > 1 && Equations::all_hold(all.iter().flatten().map(|read| &read.1));
-    let settle = |(verified, equations): (Verified, Equations)| {
-        if all_hold || Equations::all_hold([&equations]) {
-            Ok(verified)
-        } else {
-            Err(FalseProof::DoesNotHold)
-        }
-    };
-    all.into_iter().map(|read| read.and_then(settle)).collect()
+    Equations::settle(&digests, |index, equations| uploads[index].read(None, equations))
 }
 
 impl Upload<'_> {
@@ -97,8 +84,17 @@ impl Upload<'_> {
         ])
     }
 
-    /// What it returns counts only if the equations hold.
-    fn read(&self, equations: &mut Equations) -> Result<Verified, FalseProof> {
+    /// The hash with which the proof's transcript begins.
+    pub(crate) fn proof_hasher(&self, share: Option<&Share>) -> blake3::Hasher {
+        match share {
+            None => self.hasher(),
+            Some(share) => Label::SharedProof.hasher(&[self.hasher().finalize().as_bytes(), &share.digest]),
+        }
+    }
+
+    /// Reads the proof, against the first part's limit less any share. This is **not** a check: what it returns counts
+    /// only if the equations hold, together with those of the share's own proof.
+    pub fn read(&self, share: Option<&Share>, equations: &mut Equations) -> Result<Verified, FalseProof> {
         let (statement, layout) = (self.statement, self.statement.layout());
         if self.proof.len() != statement.proof_bytes() {
             return Err(FalseProof::Malformed);
@@ -122,7 +118,7 @@ impl Upload<'_> {
             reader.finish()?;
         }
 
-        let mut reader = Reader::new(self.hasher(), proof);
+        let mut reader = Reader::new(self.proof_hasher(share), proof);
         for (part, range) in layout.parts().iter().enumerate() {
             let largest = statement.largest_limit(part);
             let limit = match statement.class_limits().zip(layout.report_row()) {
@@ -131,6 +127,7 @@ impl Upload<'_> {
                 }
                 _ => public(largest),
             };
+            let limit = share.filter(|_| part == 0).map_or(limit, |share| limit - share.commitment);
             let claim = Claim { rows: &rows[range.clone()], weights: &weights[range.clone()], limit };
             norm::verify(&statement.shape(part, largest), &claim, &mut reader, equations)?;
         }

@@ -16,7 +16,7 @@ pub struct Engine {
 }
 
 /// An engine's table for rows of one length.
-pub(crate) struct Committer {
+pub struct Committer {
     columns: usize,
     window: u32,
     table: AnyTable,
@@ -50,12 +50,12 @@ impl Engine {
     }
 
     /// The table for everything but an upload's values.
-    pub(crate) fn committer(self, columns: usize) -> &'static Committer {
+    pub fn committer(self, columns: usize) -> &'static Committer {
         self.table(columns, 0)
     }
 
     /// The table that is fastest for rows of so many signed bits each. A wider digit pays only if it saves a whole one.
-    pub(crate) fn committer_for(self, columns: usize, rows: &[u32]) -> &'static Committer {
+    pub fn committer_for(self, columns: usize, rows: &[u32]) -> &'static Committer {
         // A row costs an addition for each digit, and about two and a half for each magnitude that a digit can have.
         let cost = |window: u32| -> usize {
             rows.iter().map(|bits| bits.div_ceil(window) as usize * columns + (5 << (window - 2))).sum()

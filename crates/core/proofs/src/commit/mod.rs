@@ -11,7 +11,7 @@ mod random_vector;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-pub use engine::Engine;
+pub use engine::{Committer, Engine};
 use outliers::Outlier;
 use rand::CryptoRng;
 pub(crate) use random_vector::RandomVector;

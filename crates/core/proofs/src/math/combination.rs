@@ -7,11 +7,11 @@ use super::{Narrow, ones};
 
 /// A public number in three parts, 43 bits apart, so that its products with integers add up without carries.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Factor([i64; 3]);
+pub struct Factor([i64; 3]);
 
 /// A running `Σ factor × row`. It holds 2^17 rows of any integers under factors of 128 bits. Under
 /// [selected](Factor::selected) factors, each column's norm must be at most 2^62.
-pub(crate) struct Combination(Vec<[i128; 3]>);
+pub struct Combination(Vec<[i128; 3]>);
 
 impl Factor {
     /// For each word of `selections`, the sum of the `words` at which its bits are set.
@@ -62,7 +62,7 @@ impl Combination {
     }
 
     /// Adds the weighted rows, each times its factor.
-    pub fn add_narrow(&mut self, rows: &Narrow, factors: &[Factor]) {
+    pub(crate) fn add_narrow(&mut self, rows: &Narrow, factors: &[Factor]) {
         add_narrow(&mut self.0, rows, factors);
     }
 

@@ -7,13 +7,13 @@ mod narrow;
 mod projection;
 mod wide;
 
-pub(crate) use combination::{Combination, Factor};
+pub use combination::{Combination, Factor};
 pub(crate) use narrow::Narrow;
-pub(crate) use projection::Projector;
-pub(crate) use wide::{Wide, dot, fold};
+pub use projection::Projector;
+pub use wide::{Wide, dot, fold};
 
 /// The rows of each binary matrix in the test for large values. A large value passes each with a chance of a half.
-pub(crate) const TESTS: usize = 128;
+pub const TESTS: usize = 128;
 
 /// The indices of the bits that are set in a public word.
 pub(crate) fn ones(mut bits: u128) -> impl Iterator<Item = usize> {

@@ -21,7 +21,7 @@ struct Bucket([i64; LANES]);
 
 /// The matrix `R`, with scratch space.
 #[derive(Clone)]
-pub(crate) struct Projector {
+pub struct Projector {
     /// The first byte of every column, then the second of every column, and so on.
     bytes: Vec<u8>,
     /// How many columns are in each sum.
@@ -62,7 +62,7 @@ impl Projector {
     }
 
     /// The same for each weighted row.
-    pub fn project_narrow(&mut self, narrow: &Narrow) -> Vec<[i128; TESTS]> {
+    pub(crate) fn project_narrow(&mut self, narrow: &Narrow) -> Vec<[i128; TESTS]> {
         let rows = narrow.rows().map(|row| &row[..self.columns.len()]);
         for (index, column) in self.columns.iter_mut().enumerate() {
             column.0.iter_mut().zip(rows).for_each(|(lane, row)| *lane = row[index]);

@@ -5,8 +5,8 @@ use std::sync::LazyLock;
 use crate::group::Scalar;
 
 /// An integer below 2^253 that stands for a scalar, in limbs of 64 bits. It need not be reduced.
-#[derive(Clone, Copy)]
-pub(crate) struct Wide([u64; 4]);
+#[derive(Clone, Copy, Default)]
+pub struct Wide([u64; 4]);
 
 /// The distance in bits between the parts of [`Wide::from_parts`].
 pub(super) const PART_BITS: u32 = 43;
@@ -24,6 +24,27 @@ impl Wide {
             (low, sum.1 + term.1 + i128::from(carry))
         });
         Self([low as u64, (low >> 64) as u64, high as u64, (high >> 64) as u64])
+    }
+
+    /// `Σ limbs[i] 2^(23 i)`, for limbs of at most 2^51.
+    #[inline]
+    pub fn from_limbs(limbs: [i64; 11]) -> Self {
+        /// The group's order, less 2^252.
+        const EXCESS: [i128; 2] = [0x5812631a5cf5d3ed, 0x14def9dea2f79cd6];
+        let mut sums = [0i128; 4];
+        for (index, limb) in limbs.into_iter().enumerate() {
+            sums[23 * index / 64] += i128::from(limb) << (23 * index % 64);
+        }
+        // Taking off one order less than the nearest multiple leaves about 2^252.
+        let orders = ((sums[3] + (1 << 59)) >> 60) as i64 - 1;
+        sums[0] -= i128::from(orders) * EXCESS[0];
+        sums[1] -= i128::from(orders) * EXCESS[1];
+        sums[3] -= i128::from(orders) << 60;
+        let mut carry = 0;
+        Self(sums.map(|sum| {
+            carry = (carry >> 64) + sum;
+            carry as u64
+        }))
     }
 
     pub fn scalar(self) -> Scalar {
@@ -45,6 +66,13 @@ impl From<i128> for Wide {
     }
 }
 
+impl From<i64> for Wide {
+    #[inline]
+    fn from(integer: i64) -> Self {
+        i128::from(integer).into()
+    }
+}
+
 impl From<u128> for Wide {
     #[inline]
     fn from(word: u128) -> Self {
@@ -53,7 +81,7 @@ impl From<u128> for Wide {
 }
 
 /// The inner product, as far as both go.
-pub(crate) fn dot(left: &[impl Copy + Into<Wide>], right: &[impl Copy + Into<Wide>]) -> Scalar {
+pub fn dot(left: &[impl Copy + Into<Wide>], right: &[impl Copy + Into<Wide>]) -> Scalar {
     static TWO_TO_512: LazyLock<Scalar> =
         LazyLock::new(|| Scalar::from_bytes_mod_order_wide(&[0xff; 64]) + Scalar::ONE);
     let mut sum = Products::default();
@@ -65,7 +93,7 @@ pub(crate) fn dot(left: &[impl Copy + Into<Wide>], right: &[impl Copy + Into<Wid
 }
 
 /// `Σ factors[a] rows[a]`.
-pub(crate) fn fold<T: Copy + Into<Wide>>(rows: &[impl AsRef<[T]>], factors: &[u128]) -> Vec<Wide> {
+pub fn fold<T: Copy + Into<Wide>>(rows: &[impl AsRef<[T]>], factors: &[u128]) -> Vec<Wide> {
     let column = |column: usize| {
         let mut sum = Products::default();
         for (row, &factor) in rows.iter().zip(factors) {

@@ -3,11 +3,13 @@
 
 mod folding;
 mod matrix;
+mod pad;
 mod prove;
 mod verify;
 
-pub(crate) use prove::{Prepared, Witness};
-pub(crate) use verify::{Claim, verify};
+pub use pad::Pad;
+pub use prove::{Prepared, Witness};
+pub use verify::{Claim, verify};
 
 use crate::group::{Blinder, ITEM_BYTES, Scalar};
 use crate::math::TESTS;
@@ -18,7 +20,7 @@ pub(crate) const SLACK: usize = 10;
 
 /// The sizes of one proof. They follow from public facts alone.
 #[derive(Clone)]
-pub(crate) struct Shape {
+pub struct Shape {
     pub blinder: Blinder,
     pub columns: usize,
     /// The number of rows, with the row of slack.
@@ -91,7 +93,7 @@ impl Shape {
 }
 
 /// The entries of `M` on and above its diagonal.
-pub(crate) fn pairs(arity: usize) -> impl Iterator<Item = (usize, usize)> {
+pub fn pairs(arity: usize) -> impl Iterator<Item = (usize, usize)> {
     (0..arity).flat_map(move |a| (a..arity).map(move |b| (a, b)))
 }
 

@@ -1,22 +1,21 @@
 //! Making a norm proof.
 
 use rand::CryptoRng;
-use rand::distr::{Distribution, Uniform};
-use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
+use zeroize::Zeroizing;
 
 use super::folding::Folding;
 use super::matrix::Matrix;
-use super::{Shape, next_claim, pairs, roots};
+use super::{Pad, Shape, next_claim, pairs, roots};
 use crate::commit::{Engine, RandomVector};
 use crate::group::{Blinding, Scalar, powers, random_scalars, secret_sum};
 use crate::layout::Row;
-use crate::math::{Factor, TESTS, Wide, dot, fold};
+use crate::math::{Factor, TESTS, Wide, dot};
 use crate::rows::{Rows, Stopped};
 use crate::transcript::Writer;
 
 /// The randomness of one norm proof, with its commitments. Two proofs under one pad would reveal every value, so this
 /// cannot be cloned or stored, and proving consumes it.
-pub(crate) struct Prepared {
+pub struct Prepared {
     engine: Engine,
     shape: Shape,
     slack: Blinding,
@@ -27,7 +26,7 @@ pub(crate) struct Prepared {
 }
 
 /// What the prover knows.
-pub(crate) struct Witness<'a> {
+pub struct Witness<'a> {
     pub rows: &'a [Row],
     pub values: &'a dyn Rows,
     /// The public bound on each row's magnitudes, which only saves time. It may be empty.
@@ -38,14 +37,6 @@ pub(crate) struct Witness<'a> {
     pub unused: u128,
     /// The blinding of the limit's commitment, which is zero for a public limit.
     pub limit_blinding: Scalar,
-}
-
-/// The pad `Y`.
-#[derive(Zeroize, ZeroizeOnDrop)]
-struct Pad {
-    values: Vec<i128>,
-    blindings: Vec<Scalar>,
-    commitments: Vec<[u8; 32]>,
 }
 
 /// The randomness of step 6.
@@ -107,28 +98,18 @@ impl Prepared {
             .map(|(row, blinding)| Scalar::from(row.weight) * blinding);
         let mut blindings = Zeroizing::new(Vec::from_iter(weighted.chain([slack_blinding])));
 
-        // Steps 2 and 3 rule out wrapping. The chance of a rejection does not depend on the values.
-        let mut tries = 1..MOST_PADS;
-        let (s, r, mut products) = loop {
-            let mut draft = writer.draft();
-            draft.bytes(pad.commitments.as_flattened());
-            let (s, r) = shape.draw_tests(&mut draft.challenges);
-            let (mut w, products) = matrix.project(&s, &r)?;
-            w.iter_mut().zip(&pad.values).for_each(|(entry, &pad)| *entry = entry.wrapping_add(pad));
-            let shown = -shape.half_box()..shape.half_box();
-            if w.iter().all(|entry| shown.contains(entry)) || tries.next().is_none() {
-                draft.integers(&w, shape.entry_bytes);
-                *writer = draft;
-                break (s, r, products);
-            }
-            pad = Pad::new(engine, shape, rng);
-        };
+        // Steps 2 and 3 rule out wrapping.
+        let ((s, r, mut products), _) = pad.cover(engine, shape, writer, rng, |challenges| {
+            let (s, r) = shape.draw_tests(challenges);
+            let (projection, products) = matrix.project(&s, &r)?;
+            Ok((projection, (s, r, products)))
+        })?;
 
         // Step 4 reduces `W` to one number.
         let (alpha, beta) = (writer.challenges.words(shape.tests), writer.challenges.words(TESTS));
         let u_factors = Factor::selected(&s, &alpha);
         let u_blinding = dot(&u_factors, &blindings);
-        let v = (fold(&Vec::from_iter(pad.values.chunks(TESTS)), &alpha), dot(&alpha, &pad.blindings));
+        let v = pad.folded(&alpha);
 
         // Step 5 folds the rows.
         let (mut folding, mut claim_blinding) = (Folding::new(&matrix, &u_factors), witness.limit_blinding);
@@ -146,22 +127,6 @@ impl Prepared {
         let folded = Folded { u: (u, u_blinding), v, y: (y, blindings[0]), claim_blinding };
         opening.open(writer, folded, &Factor::selected(&r, &beta), &beta);
         Ok(())
-    }
-}
-
-/// Values within their limit have this many pads rejected with a chance below 2^-128. Other values could have all
-/// rejected, so the last pad is used in any case. That makes a false proof, which its prover's own check then stops.
-const MOST_PADS: usize = 13;
-
-impl Pad {
-    fn new(engine: Engine, shape: &Shape, rng: &mut dyn CryptoRng) -> Self {
-        let half = shape.half_box() + shape.reach;
-        let uniform = Uniform::new(-half, half).expect("the box is not empty");
-        let values = Vec::from_iter((0..shape.tests * TESTS).map(|_| uniform.sample(rng)));
-        let points = engine.committer(TESTS).random_long_rows(&values, 8 * shape.entry_bytes as u32 + 1);
-        let hidden = points.into_iter().map(|point| shape.blinder.draw(rng).hide(point));
-        let (commitments, blindings) = hidden.map(|(point, blinding)| (point.compress().0, blinding)).unzip();
-        Self { values, blindings, commitments }
     }
 }
 

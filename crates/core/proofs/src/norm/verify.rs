@@ -7,7 +7,7 @@ use crate::math::{Factor, TESTS, Wide, dot};
 use crate::transcript::{FalseProof, Reader};
 
 /// What a norm proof is about. The reader must have hashed all of it, or all that it follows from.
-pub(crate) struct Claim<'a> {
+pub struct Claim<'a> {
     pub rows: &'a [Point],
     pub weights: &'a [u64],
     /// A commitment to the limit.
@@ -15,7 +15,7 @@ pub(crate) struct Claim<'a> {
 }
 
 /// Reads the proof, and adds its four equations.
-pub(crate) fn verify(
+pub fn verify(
     shape: &Shape,
     claim: &Claim,
     reader: &mut Reader,

@@ -171,7 +171,7 @@ fn a_proof_about_other_values_or_another_report_than_the_committed_ones_is_refus
             unused: &[0],
         };
         let proofs = Proofs::new(Engine::fastest(), &statement, &mut rng(1));
-        proven.proof = proofs.write(&upload(&statement, 0, &proven), &secrets, &mut rng(2)).unwrap();
+        proven.proof = proofs.write(None, &upload(&statement, 0, &proven), &secrets, &mut rng(2)).unwrap();
         assert_eq!(verdict(&statement, &proven), expected);
     }
 }

@@ -32,7 +32,7 @@ pub fn forge(statement: &Statement, values: &[i64], report: &[i64], unused: &[u1
         unused,
     };
     proven.proof = Proofs::new(Engine::fastest(), statement, rng)
-        .write(&upload(statement, 0, &proven), &secrets, rng)
+        .write(None, &upload(statement, 0, &proven), &secrets, rng)
         .unwrap();
     proven
 }

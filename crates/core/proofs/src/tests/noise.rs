@@ -165,7 +165,7 @@ fn the_update_and_the_noise_are_each_held_to_their_own_bound() {
             unused: &[unused(UPDATE_LIMIT, update)],
         };
         let proof = Proofs::new(engine, &statement, rng)
-            .write(&upload(&statement, 0, &proven), &secrets, rng)
+            .write(None, &upload(&statement, 0, &proven), &secrets, rng)
             .unwrap();
         proven.proof.extend(proof);
         Upload { pledge: Some(pledge), ..upload(&statement, 0, &proven) }.verify().map(drop)
