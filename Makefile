@@ -4,7 +4,7 @@ CARGO_TARGET_DIR ?= $(CURDIR)/target
 # Python code runs straight from the checkout.
 export PYTHONPATH := $(CURDIR)/python
 
-.PHONY: bench bench-flare demo test quick lint lint-structure lint-rust lint-python doc built tools suites rust-tests rust-s3 rust-docs python-tests pure-tests four-seeds wheel planted-bugs safeguards searches fuzz samples services-test
+.PHONY: bench bench-flare demo test quick lint lint-structure lint-rust lint-python doc built tools suites rust-tests rust-s3 rust-docs python-tests pure-tests four-seeds wheel planted-bugs safeguards searches fuzz arm-test samples services-test
 
 # `DEMO=--stay` keeps the dashboard up after the study.
 demo: .venv-demo/ready
@@ -143,7 +143,14 @@ searches:
 
 # `test` tries a few thousand inputs on each decoder. This gives each a minute.
 fuzz:
-	WARDROUND_FUZZ_S=60 cargo test --locked -p wardround-fuzz -p wardround-proofs -p wardround-trainer -- --nocapture upsets changed
+	WARDROUND_FUZZ_S=60 cargo test --locked -p wardround-fuzz -p wardround-proofs -p wardround-ring-rows -p wardround-trainer -- --nocapture upsets changed
+
+# The vector kernels of ring rows on an emulated Arm processor. It needs `rustup target add aarch64-unknown-linux-gnu`,
+# and Debian's qemu-user, gcc-aarch64-linux-gnu and libc6-dev-arm64-cross. The fuzzer would take too long there.
+arm-test:
+	CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_LINKER=aarch64-linux-gnu-gcc \
+	CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_RUNNER="qemu-aarch64 -L /usr/aarch64-linux-gnu" \
+	cargo test --release --locked --target aarch64-unknown-linux-gnu -p wardround-ring-rows --lib -- --skip no_changed_upload
 
 # Debian packs it with the server, which installing would start, so it is only unpacked.
 .tools/promtool:

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from agent import ROOT
 
-FOLDERS = ("bench", "crates", "deploy", "docs", "examples", "journal", "testing")
+FOLDERS = ("bench", "crates", "deploy", "docs", "examples", "journal", "spec", "testing")
 
 
 def anchors(document: Path) -> set[str]:

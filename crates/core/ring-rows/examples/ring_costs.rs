@@ -1,0 +1,178 @@
+//! The processor time and the bytes of an upload in ring rows, in turn with the same upload in the `proofs` crate's rows.
+//!
+//! `cargo run --release -p wardround-ring-rows --example ring_costs -- VALUES [INSTRUCTIONS] [WORD_BITS] [PAIRS] [alone]`
+//!
+//! The upload has 40 weights, a thousandth of its values in 64-bit words, and a size report. Its values are as large as a
+//! turned update's among ten sites. They are read from memory, and the sum is that of one site. `alone` leaves out the
+//! other prover, so that the peak memory, less 4 bytes for each value, is that of ring rows.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::RngExt;
+use wardround_proofs::{self as proofs, Engine, Limits, Row, Run, Seeds, Stopped};
+use wardround_ring_rows::{Instructions, Layout, Piece, Prover, Statement, Total, Upload, verify_batch};
+
+const WEIGHTS: usize = 40;
+const CLASSES: usize = 96;
+
+/// For each step, the processor's milliseconds in each run.
+#[derive(Default)]
+struct Times(BTreeMap<&'static str, Vec<f64>>);
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let argument = |index: usize| std::env::args().nth(index);
+    let count: usize = argument(1).ok_or("give the number of values")?.parse()?;
+    let name = argument(2).unwrap_or(Instructions::fastest().name().into());
+    let instructions = Instructions::available()
+        .into_iter()
+        .find(|it| it.name() == name)
+        .ok_or("no such instructions here")?;
+    let engine = Engine::available()
+        .into_iter()
+        .find(|it| it.name() == name.replace("avx512", "ifma"))
+        .unwrap_or(Engine::portable());
+    let word_bits: u8 = argument(3).map_or(Ok(17), |text| text.parse())?;
+    let (pairs, is_alone): (u8, _) = (argument(4).map_or(Ok(5), |text| text.parse())?, argument(5).is_some());
+    let (value_bits, rng) = ((word_bits + 2).min(24), &mut rand::rng());
+
+    let each = (count / WEIGHTS).next_multiple_of(1024);
+    let weights = Vec::from_iter((0..WEIGHTS as u64).map(|index| (8 + index % 8) << (16 + index / 8)));
+    let layout = Layout::new(
+        &Vec::from_iter(weights.iter().flat_map(|&weight| pieces(each, weight))),
+        word_bits,
+        value_bits,
+    )?;
+    let largest = 1 << (word_bits - 5);
+    let narrow = Vec::from_iter((0..layout.values()).map(|_| rng.random_range(-largest..largest)));
+    let wide = Vec::from_iter((0..count / 1000).map(|_| i64::from(rng.random::<i32>())));
+
+    // A site's bound is four times a usual norm.
+    let limit = 16
+        * weights
+            .iter()
+            .map(|&weight| each as u128 * (u128::from(weight) * largest as u128).pow(2) / 3)
+            .sum::<u128>();
+    let limits = Limits::Reported {
+        classes: (0..CLASSES).rev().map(|below| limit >> below).collect(),
+        further: Vec::new(),
+    };
+    let mut runs = vec![Run { values: wide.len() as u64, word_bits: 64, value_bits: 64, weight: 1 }];
+    let statement = Statement::new(
+        &layout,
+        &proofs::Statement::new(&proofs::Layout::new(&[runs.clone()], CLASSES)?, limits.clone())?,
+    )?;
+    runs.extend(weights.iter().map(|&weight| Run { values: each as u64, word_bits, value_bits, weight }));
+    let other = proofs::Statement::new(&proofs::Layout::new(&[runs], CLASSES)?, limits)?;
+    let all = |row: &Row, values: &mut [i64]| {
+        match (row.first_value as usize).checked_sub(wide.len()) {
+            Some(first) => values.iter_mut().zip(&narrow[first..]).for_each(|(to, &from)| *to = from.into()),
+            None => values.copy_from_slice(&wide[row.first_value as usize..][..row.len]),
+        }
+        Ok::<_, Stopped>(())
+    };
+
+    let mut times = Times::default();
+    // The first pair builds the tables that a process keeps, and is not counted.
+    for pair in 0..=pairs {
+        let (context, class) = ([pair; 32], Some(CLASSES - 1));
+        let seeds = Seeds::new(context, 0).with_self_mask([0; 16]).with_report_mask([255; 16]);
+        let opened = [(1..10).fold(seeds, |seeds, other| seeds.with_pair_mask(other, [other as u8; 16]))];
+        let proven = times.of("ring rows: site", |times| {
+            let prover = times.of("ring rows: site, 1 prepare", |_| {
+                Prover::prepare_with(instructions, engine, &statement, context, rng)
+            });
+            let bands = times.of("ring rows: site, 2 commit", |_| prover.commit(&narrow))?;
+            times.of("ring rows: site, 3 prove, check", |_| {
+                prover.prove(bands, &narrow, &opened[0], class, &wide, rng)
+            })
+        })?;
+        let upload = Upload {
+            statement: &statement,
+            context,
+            ring_index: 0,
+            commitments: &proven.commitments,
+            proof: &proven.proof,
+        };
+        let mut total = Total::new(&layout, context);
+        total.add(&times.of("ring rows: verify", |_| upload.verify())?)?;
+        assert!(times.of("ring rows: verify ten", |_| verify_batch(&[upload; 10])).iter().all(Result::is_ok));
+        times.of("ring rows: check the sum", |_| {
+            total.check_with(instructions, 0..layout.bands(), &narrow, &opened, rng)
+        })?;
+
+        if !is_alone {
+            let proven = times.of("other rows: site", |_| {
+                proofs::Prover::prepare_with(engine, &other, rng).prove(&opened[0], class, &all, rng)
+            })?;
+            let upload = proofs::Upload {
+                statement: &other,
+                context,
+                ring_index: 0,
+                pledge: None,
+                commitments: &proven.commitments,
+                proof: &proven.proof,
+            };
+            let mut total = proofs::Total::new(other.layout(), context);
+            total.add(&times.of("other rows: verify", |_| upload.verify())?)?;
+            times.of("other rows: check the sum", |_| {
+                total.check(other.layout().value_rows(), all, &opened, rng)
+            })?;
+        }
+        if pair == 0 {
+            times = Times::default();
+        }
+    }
+    println!(
+        "{} values in words of {word_bits} bits, {} bands, {name} and {}",
+        layout.values(),
+        layout.bands(),
+        engine.name()
+    );
+    let bytes = [
+        statement.commitment_bytes() + statement.proof_bytes(),
+        other.commitment_bytes() + other.proof_bytes(),
+    ];
+    println!("commitments and proof: {} bytes in ring rows, {} in the other rows", bytes[0], bytes[1]);
+    times.print(layout.values());
+    let status = std::fs::read_to_string("/proc/self/status")?;
+    status
+        .lines()
+        .filter_map(|line| line.strip_prefix("VmHWM:"))
+        .for_each(|peak| println!("peak memory {}", peak.trim()));
+    Ok(())
+}
+
+/// Cuts a tensor into falling powers of two.
+fn pieces(mut left: usize, weight: u64) -> impl Iterator<Item = Piece> {
+    std::iter::from_fn(move || {
+        let values = Layout::MAX_PIECE.min(1 << left.checked_ilog2()?);
+        left -= values as usize;
+        Some(Piece { values, weight })
+    })
+}
+
+impl Times {
+    fn of<T>(&mut self, step: &'static str, work: impl FnOnce(&mut Self) -> T) -> T {
+        let now = || {
+            Duration::try_from(rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime))
+                .unwrap_or_default()
+        };
+        let before = now();
+        let result = work(self);
+        self.0.entry(step).or_default().push((now() - before).as_secs_f64() * 1e3);
+        result
+    }
+
+    fn print(mut self, values: u64) {
+        println!(
+            "{:34}{:>10}{:>10}{:>10}{:>14}",
+            "processor milliseconds", "median", "least", "most", "ns a value"
+        );
+        for (step, runs) in &mut self.0 {
+            runs.sort_by(f64::total_cmp);
+            let [median, least, most] = [runs.len() / 2, 0, runs.len() - 1].map(|index| runs[index]);
+            println!("{step:34}{median:10.1}{least:10.1}{most:10.1}{:14.2}", median * 1e6 / values as f64);
+        }
+    }
+}

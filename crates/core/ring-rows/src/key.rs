@@ -1,0 +1,82 @@
+//! The key of the rows' hash, and the bounds that set its width.
+
+use wardround_proofs::parts::Label;
+
+use crate::layout::{DEGREE, Layout, STEPS};
+
+/// A sum of independent terms is beyond this many standard deviations with a chance below 2^-161.
+const DEVIATIONS: u128 = 15;
+/// How many times the values' own squares count beside the mixture's, in [`mixture_limit`].
+pub(crate) const SQUARES_FACTOR: u128 = 1 << 10;
+
+/// A polynomial `A_j` for each block of a row. It is hashed from the round's context, so that nobody who shapes an
+/// update can know it. An update that lined up with it would make an honest proof fail, and so tell on the site.
+#[derive(Clone, Copy)]
+pub(crate) struct Key {
+    seed: [u8; 32],
+    /// The signed bits of each coefficient.
+    pub bits: u32,
+}
+
+impl Key {
+    pub fn new(layout: &Layout, context: &[u8; 32]) -> Self {
+        Self { seed: Label::RingKey.digest(&[layout.digest(), context]), bits: key_bits(layout) }
+    }
+
+    /// The coefficients of `A_j`, the lowest first.
+    pub fn block(&self, block: usize) -> Vec<i128> {
+        let each = self.bits.div_ceil(8) as usize;
+        let mut bytes = vec![0; DEGREE * each + size_of::<i128>()];
+        let mut stream = blake3::Hasher::new_keyed(&self.seed).finalize_xof();
+        stream.set_position((block * DEGREE * each) as u64);
+        stream.fill(&mut bytes[..DEGREE * each]);
+        let spare = i128::BITS - self.bits;
+        bytes
+            .array_windows()
+            .step_by(each)
+            .take(DEGREE)
+            .map(|&bytes| i128::from_le_bytes(bytes) << spare >> spare)
+            .collect()
+    }
+}
+
+/// The limit on `‖V‖² + 2^10 ‖X‖²`. An honest mixture's squares are above `2^14 ‖X‖²` with a chance below 2^-128.
+pub(crate) fn mixture_limit(layout: &Layout) -> u128 {
+    ((1 << 14) + SQUARES_FACTOR) * layout.most_squares()
+}
+
+/// The signed bits of an honest mixture's entries. A challenge's coefficients have a variance of 2.
+pub(crate) fn mixture_bits(layout: &Layout) -> u32 {
+    signed_bits(((2 * STEPS * layout.rows()) as u128) << (2 * layout.value_bits() - 2))
+}
+
+/// The signed bits of an honest hash's coefficients. The key's have a variance of a twelfth of their range's square.
+pub(crate) fn hash_bits(layout: &Layout) -> u32 {
+    signed_bits(most_row_squares(layout).div_ceil(12)) + key_bits(layout)
+}
+
+/// The widest limbs of the key for which a prover's transforms round to the right integers, except by negligible chance.
+pub(crate) fn provers_limb_bits(layout: &Layout) -> u32 {
+    47 - bits_of(most_row_squares(layout)).div_ceil(2)
+}
+
+/// A false proof or sum needs two rows with one hash, whose difference has a squared norm of at most 2^20 times the
+/// mixture's limit. The first width keeps lattice reduction from finding them, in under 2^128 steps. The second rules
+/// out `(A_1, -A_0)`, which always hashes to zero.
+pub(crate) fn key_bits(layout: &Layout) -> u32 {
+    let squared_norm_bits = 20 + bits_of(mixture_limit(layout));
+    squared_norm_bits.pow(2).div_ceil(176).max(squared_norm_bits / 2 + 2)
+}
+
+/// `log2(number)`, rounded up.
+pub(crate) fn bits_of(number: u128) -> u32 {
+    number.next_power_of_two().ilog2()
+}
+
+fn most_row_squares(layout: &Layout) -> u128 {
+    ((layout.blocks() * DEGREE) as u128) << (2 * layout.value_bits() - 2)
+}
+
+fn signed_bits(variance: u128) -> u32 {
+    bits_of(DEVIATIONS * (variance.isqrt() + 1)) + 1
+}

@@ -1,0 +1,99 @@
+//! What one site must prove. All of it is public.
+
+use serde::{Deserialize, Serialize};
+use wardround_proofs::parts::norm::Shape;
+use wardround_proofs::parts::{Blinder, ITEM_BYTES, Label, TESTS};
+use wardround_proofs::{self as proofs, Limits};
+
+use crate::folds::later_folds;
+use crate::key::mixture_limit;
+use crate::layout::{BANDS_IN_VECTOR, COLUMNS, DEGREE, LINES, Layout, TILES_IN_VECTOR};
+use crate::opening;
+
+/// A layout of narrow values, and the statement about the *rest* of the upload, such as its 64-bit runs and its size
+/// report. The narrow values' weighted squares count towards the limit of the rest's first part.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "(Layout, proofs::Statement)", try_from = "(Layout, proofs::Statement)")]
+pub struct Statement {
+    layout: Layout,
+    rest: proofs::Statement,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("an upload with noise cannot have ring rows")]
+pub struct NoisedStatement;
+
+impl Statement {
+    pub fn new(layout: &Layout, rest: &proofs::Statement) -> Result<Self, NoisedStatement> {
+        if matches!(rest.limits(), Limits::Noised { .. }) {
+            return Err(NoisedStatement);
+        }
+        Ok(Self { layout: layout.clone(), rest: rest.clone() })
+    }
+
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    pub fn rest(&self) -> &proofs::Statement {
+        &self.rest
+    }
+
+    /// A hash of both layouts and the limits.
+    pub fn digest(&self) -> [u8; 32] {
+        Label::RingStatement.digest(&[self.layout.digest(), &self.rest.digest()])
+    }
+
+    /// The exact length of an upload's commitments. Those of the rest come first.
+    pub fn commitment_bytes(&self) -> usize {
+        self.rest.commitment_bytes() + ITEM_BYTES * (self.layout.rows() + 1)
+    }
+
+    /// The exact length of an upload's proof. That of the rest comes first.
+    pub fn proof_bytes(&self) -> usize {
+        let (layout, folds) = (&self.layout, 1 + later_folds(&self.layout).iter().sum::<usize>());
+        let points = 1 + folds + TESTS + 2 * layout.column_vectors() + layout.blocks() + 1;
+        let vectors = folds + 2 * layout.column_vectors() + layout.line_vectors() + 2;
+        self.rest.proof_bytes()
+            + ITEM_BYTES * points
+            + TESTS * TESTS * layout.projection_shape().entry_bytes
+            + layout.mixture_shape().proof_bytes()
+            + opening::proof_bytes(vectors)
+    }
+}
+
+impl Layout {
+    /// The committed vectors that it takes to hold a number for each column.
+    pub(crate) fn column_vectors(&self) -> usize {
+        self.bands().div_ceil(BANDS_IN_VECTOR)
+    }
+
+    /// The same for each line.
+    pub(crate) fn line_vectors(&self) -> usize {
+        self.blocks() / TILES_IN_VECTOR
+    }
+
+    /// The pad and the box for the projection of all values. A shape counts a row of slack, which they do not have.
+    pub(crate) fn projection_shape(&self) -> Shape {
+        Shape::new(Blinder::H, COLUMNS * self.bands(), LINES * self.blocks() - 1, self.most_squares())
+    }
+
+    /// The shape of the mixture's norm proof.
+    pub(crate) fn mixture_shape(&self) -> Shape {
+        Shape::new(Blinder::H, DEGREE, self.blocks(), mixture_limit(self))
+    }
+}
+
+impl From<Statement> for (Layout, proofs::Statement) {
+    fn from(statement: Statement) -> Self {
+        (statement.layout, statement.rest)
+    }
+}
+
+impl TryFrom<(Layout, proofs::Statement)> for Statement {
+    type Error = NoisedStatement;
+
+    fn try_from((layout, rest): (Layout, proofs::Statement)) -> Result<Self, NoisedStatement> {
+        Self::new(&layout, &rest)
+    }
+}

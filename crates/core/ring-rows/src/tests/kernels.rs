@@ -1,0 +1,117 @@
+//! The kernels against plain integer arithmetic, with every set of instructions and at the edges of their ranges.
+
+use fearless_simd::{Simd, dispatch};
+use rand::RngExt;
+use wardround_proofs::parts::{Scalar, TESTS, Wide, dot, powers};
+
+use super::round::*;
+use crate::kernel::fold::{Factors, LIMB_BITS, LIMBS, fold_to_limbs, fold_to_scalars};
+use crate::kernel::hash::{Hasher, Spectra};
+use crate::kernel::products::Products;
+use crate::kernel::projection::{Choices, Projection};
+use crate::kernel::{Instructions, Line};
+use crate::layout::{COLUMNS, DEGREE, LANES, LINES};
+use crate::sum::exact_limbs;
+
+const LEAST: i32 = -1 << 23;
+
+macro_rules! with_all_instructions {
+    ($check:ident) => {
+        for instructions in Instructions::available() {
+            println!("{}", instructions.name());
+            dispatch!(instructions.level, simd => $check(simd));
+        }
+    };
+}
+
+/// Tiles of the least values, of the largest, and of random ones.
+fn tiles() -> [Vec<Line>; 3] {
+    let mut rng = rng(1);
+    let random = (0..LINES).map(|_| Line(std::array::from_fn(|_| rng.random_range(LEAST..-LEAST))));
+    [vec![Line([LEAST; COLUMNS]); LINES], vec![Line([-LEAST - 1; COLUMNS]); LINES], random.collect()]
+}
+
+#[test]
+fn products_are_exact_over_many_tiles() {
+    fn check(simd: impl Simd) {
+        for tile in tiles() {
+            let mut products = Products::new(simd, LINES);
+            (0..600).for_each(|_| products.add(simd, &tile));
+            let product = |a: &Line, b: &Line| {
+                600 * a.0.iter().zip(b.0).map(|(&a, b)| i128::from(a) * i128::from(b)).sum::<i128>()
+            };
+            assert!(
+                products
+                    .take(simd)
+                    .into_iter()
+                    .eq(tile.iter().flat_map(|a| tile.iter().map(|b| product(a, b))))
+            );
+        }
+    }
+    with_all_instructions!(check);
+}
+
+#[test]
+fn a_projection_is_exact_over_many_tiles() {
+    fn check(simd: impl Simd) {
+        // The first test takes every line.
+        let tests = Vec::from_iter((0..LINES as u64).map(|line| rng(line).random::<u128>() | 1));
+        for tile in tiles() {
+            let mut projection = Projection::new(simd, 24);
+            (0..20).for_each(|_| projection.add(simd, &tile, &Choices::new(&tests)));
+            let sum = |place: usize| {
+                let lines = tile.iter().zip(&tests).filter(|(_, bits)| *bits >> (place / COLUMNS) & 1 == 1);
+                20 * lines.map(|(line, _)| i64::from(line.0[place % COLUMNS])).sum::<i64>()
+            };
+            assert!(projection.take(simd).into_iter().eq((0..TESTS * COLUMNS).map(sum)));
+        }
+    }
+    with_all_instructions!(check);
+}
+
+#[test]
+fn folds_are_exact_under_the_largest_factors() {
+    fn check(simd: impl Simd) {
+        let column = |lines: &[Line], column: usize| {
+            Vec::from_iter(lines.iter().map(|line| i64::from(line.0[column])))
+        };
+        let worths = powers(Scalar::from(1u32 << LIMB_BITS), LIMBS);
+        for (tile, e) in tiles().into_iter().zip([u128::MAX, u128::MAX, rng(1).random()]) {
+            let (e, mut limbs) = ([Scalar::from(e); LINES], tile[..LIMBS].to_vec());
+            fold_to_limbs(simd, &tile, &Factors::new(&e), &mut limbs);
+            assert!((0..COLUMNS).all(|at| dot(&column(&limbs, at), &worths) == dot(&column(&tile, at), &e)));
+            assert!(limbs.iter().flat_map(|line| line.0).all(|limb| limb.abs() <= 1 << 22));
+
+            // All of this factor's 252 bits are set.
+            let long = [powers(2u8.into(), 253)[252] - Scalar::ONE; 8 * LIMBS];
+            let lines = Vec::from_iter(
+                tile.iter().cycle().take(8 * LIMBS).map(|line| Line(line.0.map(|value| value >> 1))),
+            );
+            let folded = fold_to_scalars(simd, &lines, &Factors::new(&long)).into_iter().map(Wide::scalar);
+            assert!(folded.eq((0..COLUMNS).map(|at| dot(&column(&lines, at), &long))));
+        }
+    }
+    with_all_instructions!(check);
+}
+
+#[test]
+fn a_nodes_hash_is_exact_even_if_row_and_key_line_up() {
+    fn check(simd: impl Simd) {
+        for blocks in [8, 320] {
+            let (key_bits, bands) = exact_limbs(blocks, 56, 160);
+            let (key, value) = (-1 << (key_bits - 1), -1 << (160u32.div_ceil(8 * bands) - 1));
+            let spectra = Spectra::new(simd, 0..blocks, key_bits, key_bits, |_| vec![key; DEGREE]);
+            let (mut hasher, tile) = (Hasher::new(simd, &spectra), vec![Line([value; COLUMNS]); LINES]);
+            (0..blocks).for_each(|block| hasher.add(simd, block, &tile));
+            let coefficient =
+                |power: i128| (2 * power + 2 - DEGREE as i128) * blocks as i128 * key * i128::from(value);
+            assert!(
+                hasher
+                    .take(simd)
+                    .into_iter()
+                    .eq((0..DEGREE as i128).map(coefficient).cycle().take(LANES * DEGREE))
+            );
+        }
+    }
+    with_all_instructions!(check);
+}

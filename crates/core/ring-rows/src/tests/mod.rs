@@ -1,0 +1,10 @@
+//! These tests are inside the crate, so that cheating provers can use its parts.
+
+mod bounds;
+mod bytes;
+mod cheat;
+mod cheats;
+mod kernels;
+mod layout;
+mod round;
+mod sums;
