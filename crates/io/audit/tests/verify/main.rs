@@ -19,5 +19,6 @@ mod story;
 mod studies;
 mod tampering;
 mod teams;
+mod trainings;
 mod weights;
 mod withheld;
