@@ -28,6 +28,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Attacking the proven uploads](attacking-the-proven-uploads.md)
 - [Attacking the hidden side, aggregators, shown sites and blurring](attacking-sides-and-aggregators.md)
 - [Attacking the streamed round](attacking-the-streamed-round.md)
+- [Attacking the rules for sending an update again](attacking-sending-again.md)
 - [Attacking the privacy of proven uploads, as a lying coordinator](attacking-the-proofs-privacy.md)
 - [Clipping a retry alike, whatever a forger reports](clip-mark.md)
 - [Hospitals that differ: measuring the result, and showing it](unusual-hospitals.md)

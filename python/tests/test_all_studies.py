@@ -333,3 +333,15 @@ def test_a_revision_keeps_the_studys_folder_and_brings_in_a_hospital_whose_agent
     platform.reach("first", 3)
     assert platform.audit("saved")[-1]["sites"] == everyone
     platform.assert_lost_no_local_tensors("first")
+
+
+def test_aborting_a_paused_studys_round_frees_the_turn_that_its_hung_trainer_holds(platform):
+    platform.open("max_trainers = 1")
+    platform.write("work/hold-hung")
+    platform.launch("hung")
+    platform.serve(*SITES)
+    wait_for(lambda: all(platform.tasks("hung", site) for site in SITES), "the trainings")
+    platform.operate("study pause --study hung")
+    platform.operate(f"study abort-round {platform.audit('invited')[-1]['round']} --study hung")
+    platform.launch("other", pause_at=1)
+    platform.reach("other", 1)
