@@ -13,7 +13,7 @@ const USED: f64 = 0.98;
 const MAGNIFICATION: f64 = 2.2;
 
 /// The relative error that the upload's rounding may cause in the optimizer's step.
-pub(crate) fn in_step(terms: &Terms) -> f64 {
+pub fn in_step(terms: &Terms) -> f64 {
     match terms.optimizer {
         OptimizerKind::Plain => 0.95 * terms.precision,
         OptimizerKind::Momentum | OptimizerKind::Adaptive => 0.5 * terms.precision,
@@ -21,13 +21,13 @@ pub(crate) fn in_step(terms: &Terms) -> f64 {
 }
 
 /// The relative error that it may cause in the mean.
-pub(crate) fn in_mean(terms: &Terms) -> f64 {
+pub fn in_mean(terms: &Terms) -> f64 {
     in_step(terms) / if terms.optimizer == OptimizerKind::Adaptive { MAGNIFICATION } else { 1.0 }
 }
 
 /// The share of a step's norm by which the download may round it, once the mean has this relative `error`. An optimizer with
 /// a state still carries the errors of earlier rounds, so for it the upload's whole share counts as spent.
-pub(crate) fn left_for_download(terms: &Terms, error: f64) -> f64 {
+pub fn left_for_download(terms: &Terms, error: f64) -> f64 {
     let spent =
         if terms.optimizer == OptimizerKind::Plain { error.min(in_step(terms)) } else { in_step(terms) };
     (USED * terms.precision - spent) / (1.0 + spent)

@@ -19,13 +19,13 @@ pub fn greater(a: f64, b: f64) -> f64 {
 }
 
 #[inline(always)]
-pub(crate) fn lesser(a: f64, b: f64) -> f64 {
+pub fn lesser(a: f64, b: f64) -> f64 {
     if a < b { a } else { b }
 }
 
 /// The integer nearest to `value`, whose magnitude is below 2^51, both as an integer and as a float.
 #[inline(always)]
-pub(crate) fn nearest(value: f64) -> (i64, f64) {
+pub fn nearest(value: f64) -> (i64, f64) {
     let shifted = value + SHIFTER;
     (shifted.to_bits().wrapping_sub(SHIFTER.to_bits()).cast_signed(), shifted - SHIFTER)
 }
@@ -46,7 +46,7 @@ pub fn peak(values: &[f64]) -> f64 {
 
 /// The sum of the squares of the values, each multiplied by `scale` first.
 #[inline(always)]
-pub(crate) fn squares(values: &[f64], scale: f64) -> f64 {
+pub fn squares(values: &[f64], scale: f64) -> f64 {
     let square = |value: f64| (value * scale) * (value * scale);
     let (rows, rest) = values.as_chunks::<LANES>();
     let mut sums = [0.0; LANES];

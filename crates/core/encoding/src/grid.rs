@@ -13,7 +13,7 @@ use crate::room::Room;
 pub(crate) const DIGIT_BITS: i32 = 32;
 
 /// The most that the norms of a cohort's weighted integers add up to. A proof takes `2^62`, and a word of 64 bits holds it.
-pub(crate) const LARGEST_NORM: f64 = 0.999 * power_of_two(62);
+pub const LARGEST_NORM: f64 = 0.999 * power_of_two(62);
 
 /// The most values of a tensor that has 64 bits in any model. The norm of so few swings too widely to be forecast.
 pub(crate) const SMALL_TENSOR: usize = 1024;
@@ -166,6 +166,11 @@ impl Role {
 /// What 1 in a value's digit with this index is worth, in lifted units. The first digit has the index 0.
 pub(crate) fn place_of_digit(index: usize) -> f64 {
     power_of_two(512 - DIGIT_BITS * index as i32)
+}
+
+/// The indices of the tensors whose words may have fewer than 64 bits.
+pub fn narrow_tensors(terms: &Terms) -> Vec<usize> {
+    roles(terms).into_iter().enumerate().filter(|it| it.1.is_forecast()).map(|it| it.0).collect()
 }
 
 /// The smallest tensors are wide too, up to half of a small model together. That costs about as many bytes as the proof, and a

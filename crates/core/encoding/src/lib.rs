@@ -15,13 +15,13 @@
 //! Only operations that IEEE 754 rounds exactly are used, in a fixed order, so all machines agree.
 
 mod absence;
-mod budget;
+pub mod budget;
 pub mod compact;
 mod encoding;
 mod error;
 pub mod estimate;
 mod few_values;
-mod floats;
+pub mod floats;
 mod grid;
 mod mean;
 pub mod noise;
@@ -29,7 +29,7 @@ mod noised;
 mod opening;
 mod placement;
 mod room;
-mod rounding;
+pub mod rounding;
 mod scan;
 mod survey;
 mod upload;
@@ -38,6 +38,7 @@ pub use encoding::Encoding;
 pub use error::{EncodingError, UpdateError};
 pub use few_values::{VALUES_PER_MAGNITUDE, few_valued_tensors};
 pub use floats::peak;
+pub use grid::{LARGEST_NORM, narrow_tensors};
 pub use mean::Mean;
 pub use noised::NoisedEncoding;
 pub use opening::{Accepted, Array, Decoded, Exposure, Opening, Repeat, Review};

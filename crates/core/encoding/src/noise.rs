@@ -19,7 +19,7 @@ use crate::survey::{
 
 /// The noise for one tensor of one update.
 #[derive(Clone, Copy)]
-pub(crate) struct Noise {
+pub struct Noise {
     spacing: Spacing,
     reach: f64,
     /// The relative step of the format in which the trainer gave the update itself.
@@ -32,6 +32,11 @@ const CONVINCING_ENDINGS: u32 = 4;
 
 /// Noise above this share of a tensor's update would spoil a mean of counts.
 const SPOILING_NOISE: f64 = 9.5e-4;
+
+/// The noise for each tensor of an update.
+pub fn of_each(extents: &[Extent], trained: Trained) -> Vec<Noise> {
+    for_update(extents, &Survey::of_each(extents, trained))
+}
 
 /// The noise for each tensor: that of the coarsest format which its new values fill.
 pub(crate) fn for_update(extents: &[Extent], surveys: &[Survey]) -> Vec<Noise> {
@@ -122,7 +127,7 @@ pub(crate) fn check(extents: &[Extent], noises: &[Noise], sizes: &[Sizes]) -> Re
 
 /// Whether the encoding will refuse this update because of its noise.
 pub fn check_update(extents: &[Extent], trained: Trained) -> Result<(), UpdateError> {
-    let noises = for_update(extents, &Survey::of_each(extents, trained));
+    let noises = of_each(extents, trained);
     let sizes = |(tensor, noise): (usize, &Noise)| {
         let sizes =
             trained.scan(tensor, extents[tensor].len, |it| noise.sizes(&it.update, &it.old, &mut it.spare));
@@ -134,7 +139,7 @@ pub fn check_update(extents: &[Extent], trained: Trained) -> Result<(), UpdateEr
 /// The expected norm of the noise in an update's floating-point tensors, over their own norm. It is `None` if none of them
 /// moved.
 pub fn relative_size(extents: &[Extent], trained: Trained) -> Option<f64> {
-    let noises = for_update(extents, &Survey::of_each(extents, trained));
+    let noises = of_each(extents, trained);
     let mut total = Sizes::default();
     for (tensor, (extent, noise)) in extents.iter().zip(noises).enumerate() {
         if extent.is_real() {
@@ -156,6 +161,11 @@ pub(crate) struct Sizes {
 }
 
 impl Noise {
+    /// The noise for values that were rounded to this format, and have no limit. Their old values are zeros.
+    pub fn of_format(format: Format) -> Self {
+        Self { spacing: Spacing::of(format), reach: f64::INFINITY, own_epsilon: 0.0 }
+    }
+
     /// One element of the update, with the noise that the secret word `random` selects. `old` is its old value.
     #[inline(always)]
     pub fn add(self, update: f64, old: f64, random: u32) -> f64 {
@@ -187,7 +197,7 @@ impl Noise {
     }
 
     /// The sizes of some elements. Like a [`Survey`], it does the same work for each. `steps` is scratch space.
-    pub fn sizes(self, update: &[f64], old: &[f64], steps: &mut Vec<f64>) -> Sizes {
+    pub(crate) fn sizes(self, update: &[f64], old: &[f64], steps: &mut Vec<f64>) -> Sizes {
         // The noise of a float64 tensor is far too small to matter here, and subnormal numbers are slow.
         sizes(self.in_range_of_float32().spacing, update, old, steps)
     }

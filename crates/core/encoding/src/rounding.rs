@@ -14,13 +14,13 @@ use crate::grid::DIGIT_BITS;
 use crate::noise::Noise;
 
 /// A secret random word, in little-endian bytes.
-pub(crate) type Random = [u8; 4];
+pub type Random = [u8; 4];
 
 const BASE: f64 = power_of_two(DIGIT_BITS);
 
 /// Some elements of a tensor, with the words that select their format noise.
 #[derive(Clone, Copy)]
-pub(crate) struct Elements<'a> {
+pub struct Elements<'a> {
     pub update: &'a [f64],
     pub old: &'a [f64],
     pub random: &'a [Random],
@@ -30,7 +30,7 @@ pub(crate) struct Elements<'a> {
 impl Elements<'_> {
     /// Each element with its noise, and its grain, both multiplied by `scale`.
     #[inline(always)]
-    pub fn scaled(self, scale: f64) -> impl Iterator<Item = (f64, f64)> {
+    pub(crate) fn scaled(self, scale: f64) -> impl Iterator<Item = (f64, f64)> {
         self.update.iter().zip(self.old).zip(self.random).map(move |((&update, &old), &random)| {
             let value = self.noise.add(update, old, u32::from_le_bytes(random)) * scale;
             let of_noise = self.noise.step(update, old) * (scale * power_of_two(-31));
@@ -41,7 +41,7 @@ impl Elements<'_> {
 }
 
 /// The random words whose seed is this hash.
-pub(crate) fn stream_of(hasher: &blake3::Hasher) -> Stream {
+pub fn stream_of(hasher: &blake3::Hasher) -> Stream {
     let mut seed = Zeroizing::new([0; 16]);
     Zeroizing::new(hasher.finalize_xof()).fill(&mut *seed);
     Stream::new(&seed)
@@ -49,7 +49,7 @@ pub(crate) fn stream_of(hasher: &blake3::Hasher) -> Stream {
 
 /// Rounds elements that have one digit each.
 #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
-pub(crate) fn round(elements: Elements, scale: f64, offsets: &[Random], integers: &mut [i64]) {
+pub fn round(elements: Elements, scale: f64, offsets: &[Random], integers: &mut [i64]) {
     for ((integer, &offset), (value, grain)) in integers.iter_mut().zip(offsets).zip(elements.scaled(scale)) {
         let (high, rest) = split(value);
         // Noise that is a whole number of units wide makes rounding to the nearest unbiased.
@@ -60,7 +60,7 @@ pub(crate) fn round(elements: Elements, scale: f64, offsets: &[Random], integers
 
 /// What is added to a value before it is rounded to the nearest. It never reaches a half.
 #[inline(always)]
-pub(crate) fn offset_of(random: Random) -> f64 {
+pub fn offset_of(random: Random) -> f64 {
     centred(u32::from_le_bytes(random))
 }
 

@@ -1,0 +1,82 @@
+//! Cuts a model's large tensors into pieces whose lengths are powers of two.
+
+use std::ops::Range;
+
+use wardround_encoding::narrow_tensors;
+use wardround_plan::{Format, Terms, power_of_two};
+
+pub(crate) const SHORTEST: usize = 1 << 10;
+const LONGEST: usize = 1 << 18;
+
+/// The pieces of a study's model, in the order of its tensors. A tensor that always has 64-bit words has none.
+#[derive(Clone, Debug)]
+pub struct Cut {
+    pub(crate) terms: Terms,
+    pieces: Vec<Piece>,
+}
+
+/// Consecutive elements of one tensor. Its last piece is filled up with zeros.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Piece {
+    pub tensor: usize,
+    pub first: usize,
+    pub len: usize,
+}
+
+impl Cut {
+    pub fn new(terms: &Terms) -> Self {
+        let mut pieces = Vec::new();
+        for tensor in narrow_tensors(terms) {
+            let (mut first, end) = (0, terms.tensors[tensor].len.next_multiple_of(SHORTEST));
+            while first < end {
+                let len = LONGEST.min(1 << (end - first).ilog2());
+                pieces.push(Piece { tensor, first, len });
+                first += len;
+            }
+        }
+        Self { terms: terms.clone(), pieces }
+    }
+
+    pub fn pieces(&self) -> &[Piece] {
+        &self.pieces
+    }
+
+    /// Each tensor that has pieces, with their indices.
+    pub fn tensors(&self) -> impl Iterator<Item = (usize, Range<usize>)> {
+        self.pieces.chunk_by(|a, b| a.tensor == b.tensor).scan(0, |end, own| {
+            *end += own.len();
+            Some((own[0].tensor, *end - own.len()..*end))
+        })
+    }
+
+    /// The number of samples in every upload.
+    pub fn samples(&self) -> usize {
+        self.pieces.iter().map(Piece::samples).sum()
+    }
+
+    /// How many of a piece's values are the tensor's, and not filling.
+    pub(crate) fn elements(&self, piece: Piece) -> usize {
+        piece.len.min(self.terms.tensors[piece.tensor].len - piece.first)
+    }
+
+    /// What a piece is divided by in the norm of a whole update: its tensor's limit over the default limit.
+    pub(crate) fn scale(&self, piece: Piece) -> f64 {
+        self.terms.tensors[piece.tensor].limit / self.terms.default_limit
+    }
+
+    /// A bound on the relative error from turning a tensor and keeping it in floats.
+    pub(crate) fn keeping_error(&self, tensor: usize) -> f64 {
+        power_of_two(if self.terms.tensors[tensor].format == Format::Float64 { -48 } else { -23 })
+    }
+
+    /// The norm of these pieces, if each had this root mean square.
+    pub(crate) fn norm(&self, pieces: Range<usize>, level: impl Fn(usize) -> f64) -> f64 {
+        pieces.map(|index| self.pieces[index].len as f64 * (level(index) * level(index))).sum::<f64>().sqrt()
+    }
+}
+
+impl Piece {
+    pub fn samples(&self) -> usize {
+        (self.len / 256).clamp(32, 256)
+    }
+}

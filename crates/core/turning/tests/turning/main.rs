@@ -1,0 +1,10 @@
+//! The next encoding, from the sites' updates to the saved mean.
+
+mod draws;
+mod hostile;
+mod optimizers;
+mod plans;
+mod precision;
+mod rounding;
+mod study;
+mod vectors;

@@ -1,0 +1,140 @@
+//! A site's integers: without bias, the same on every read, and with no trace of the grid of its floats.
+
+use rand::RngExt;
+use wardround_plan::{Format, LIFT, Size, Weights};
+use wardround_turning::{Attempt, Floats, Levels, Plan, Upload};
+
+use crate::draws::{normal, rng, ten_sites};
+use crate::study::{Study, Training, norm, read_from, terms};
+
+fn shown(level: f64, extra_bits: u8) -> Plan {
+    Plan::Shown(Levels { pieces: vec![Size::at_least(level * LIFT); 9], extra_bits })
+}
+
+fn all(upload: &Upload, attempt: &Attempt) -> Vec<i64> {
+    let mut integers = vec![0; attempt.words() as usize];
+    upload.read(0, &mut integers);
+    integers
+}
+
+#[test]
+fn the_mean_of_many_coarse_roundings_approaches_the_update() {
+    // The values are about a tenth of a unit, so rounding to the nearest would lose them all.
+    let (study, update) = (Study::new(terms([2048], 0.3)), normal(&mut rng(0), 2048, 1e-3));
+    let (mut total, mut squares, runs) = (vec![0.0; 2048], 0.0, 2000);
+    for run in 0..runs {
+        let training = Training::of(&study, 0, [(vec![update.clone()], 1)]);
+        let attempt =
+            Attempt::new(&study.cut, &shown(0.08, 0), training.weights(), 30.0 + f64::from(run) * 1e-3);
+        let words = training.words(&attempt);
+        let mean =
+            study.values(&attempt.mean(&training.rotation, training.weights(), &read_from(&words), &[]));
+        for ((total, seen), &exact) in total.iter_mut().zip(&mean[0]).zip(&update) {
+            *total += seen - f64::from(exact);
+            squares += (seen - f64::from(exact)).powi(2);
+        }
+    }
+    // Errors without bias and correlation add up as their squares do.
+    assert!(squares.sqrt() > 2.0 * f64::from(runs).sqrt() * norm(update.iter().map(|&it| it.into())));
+    assert!((norm(total) / squares.sqrt() - 1.0).abs() < 0.05);
+}
+
+#[test]
+fn every_read_of_an_attempt_gives_the_same_integers() {
+    let study = Study::new(terms([9000, 3000], 0.001));
+    let (training, mut rng) = (ten_sites(&study, 0, 1e-3), rng(0));
+    for plan in [shown(3e-4, 0), shown(3e-4, 8), shown(3e-4, 9), Plan::Wide] {
+        let attempt = study.attempt(&plan, &training);
+        let upload = || training.sites[0].0.upload(&attempt, 1.0, 100);
+        let whole = all(&upload(), &attempt);
+        for _ in 0..50 {
+            let first = rng.random_range(..whole.len());
+            let expected = &whole[first..rng.random_range(first..=whole.len())];
+            let (mut wide, mut narrow) = (vec![0; expected.len()], vec![0; expected.len()]);
+            upload().read(first as u64, &mut wide);
+            assert_eq!(wide, expected);
+            if upload().is_narrow() {
+                upload().read_narrow(first as u64, &mut narrow);
+                assert!(narrow.into_iter().map(i64::from).eq(wide));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_value_that_does_not_fit_is_held_at_the_end_of_32_bits() {
+    let study = Study::new(terms([2048], 0.001));
+    let training = Training::of(&study, 0, [(vec![[vec![0.7], vec![0.0; 2047]].concat()], 1)]);
+    let attempt = study.attempt(&shown(1e-12, 0), &training);
+    assert!(training.words(&attempt).iter().all(|it| it.abs() == i64::from(i32::MAX)));
+}
+
+#[test]
+fn one_turning_serves_every_bound_and_stays_within_the_norm_that_it_reports() {
+    let study = Study::new(terms([5000, 3000], 0.001));
+    let training = ten_sites(&study, 0, 1e-3);
+    let turned = &training.sites[0].0;
+    let reported = (turned.squares(0) + turned.squares(1)).sqrt();
+    for (bound, cohort) in [(1.0, Weights::of([3, 5, 9])), (0.01, Weights::of([3, 4]))] {
+        let (attempt, clipping) =
+            (Attempt::new(&study.cut, &Plan::Wide, cohort, bound), (bound / reported).min(1.0));
+        let proven =
+            norm(all(&turned.upload(&attempt, clipping, 3), &attempt).into_iter().map(|it| it as f64));
+        assert!((proven * attempt.proof_unit() / (cohort.share(3) * bound.min(reported)) - 1.0).abs() < 1e-7);
+    }
+}
+
+#[test]
+fn another_unit_draws_other_rounding() {
+    // With the same offsets, a slightly finer unit would change about one integer in a million.
+    let study = Study::new(terms([1 << 15], 0.3));
+    let training = ten_sites(&study, 0, 1e-3);
+    let [a, b] = [1.0, 1.000_001].map(|bound| {
+        let attempt = Attempt::new(&study.cut, &shown(1e-3, 0), training.weights(), bound);
+        all(&training.sites[0].0.upload(&attempt, 1.0, 100), &attempt)
+    });
+    let changed = a.iter().zip(b).filter(|(a, b)| **a != *b).count() as f64 / a.len() as f64;
+    assert!((0.3..0.37).contains(&changed), "{changed}");
+}
+
+#[test]
+fn fine_units_do_not_show_the_grid_of_the_turned_floats() {
+    let study = Study::new(terms([1 << 16], 0.001));
+    let training = ten_sites(&study, 0, 1e-3);
+    let [first, second] = [1.0, 3.0].map(|bound| {
+        let attempt = Attempt::new(&study.cut, &Plan::Wide, training.weights(), bound);
+        let upload = training.sites[0].0.upload(&attempt, 1.0, 100);
+        let integers = all(&upload, &attempt).into_iter().chain(upload.samples());
+        Vec::from_iter(integers.map(|it| it as f64 * attempt.unit(0) * 10.0))
+    });
+    let off_grid = |value: &f64| {
+        let near = (*value as f32).abs();
+        (value.abs() - f64::from(near)).abs() / f64::from(near.next_up() - near)
+    };
+    for part in [&first[..1 << 16], &first[1 << 16..]] {
+        let mean = part.iter().map(off_grid).sum::<f64>() / part.len() as f64;
+        assert!((mean - 0.25).abs() < 0.5 / (part.len() as f64).sqrt(), "{mean}");
+    }
+    assert!(first.iter().zip(second).all(|(a, b)| (a - b).abs() < 1e-16), "each attempt has the same noise");
+}
+
+#[test]
+fn the_last_digits_of_the_mean_do_not_show_the_lightest_site() {
+    // Without format noise, the weighted sum modulo 1,000 steps is 950 times the third site's steps.
+    let mut terms = terms([1 << 15], 0.001);
+    terms.tensors[0].format = Format::Bfloat16;
+    let (mut study, mut rng, base) = (Study::new(terms), rng(0), vec![vec![0.75f32; 1 << 15]]);
+    let mut draw = |_| rng.random_range(1..10) * if rng.random() { 1 } else { -1 };
+    let steps = [(); 3].map(|()| Vec::from_iter((0..1 << 15).map(&mut draw)));
+    let mut training = Training::new(&study.terms, 0);
+    for (steps, weight) in steps.iter().zip([1000, 1000, 950]) {
+        let update = vec![steps.iter().map(|&it: &i64| it as f32 / 256.0).collect()];
+        training.add(&study, &base, update, weight, Floats::Single);
+    }
+    let share_read = |mean: Vec<f64>| {
+        let guess = |mean: f64| (9 - (mean * 256.0 * 2950.0 / 50.0).round() as i64).rem_euclid(20) - 9;
+        mean.into_iter().zip(&steps[2]).filter(|&(mean, &step)| guess(mean) == step).count() as f64 / 32768.0
+    };
+    assert_eq!(share_read(training.exact_mean(0).collect()), 1.0);
+    assert!(share_read(study.save(&training).mean.remove(0)) < 0.06);
+}
