@@ -196,11 +196,7 @@ impl Observer {
                 self.formings += 1;
                 for team in line["teams"].as_array().unwrap() {
                     let team = Vec::from_iter(team.as_object().unwrap().keys().map(|name| site(name)));
-                    // A study that continues another lists the merged teams, and each site keeps its first mates.
-                    if !(line["from_study"].is_string() && team.iter().all(|it| self.mates.contains_key(it)))
-                    {
-                        self.form(&team);
-                    }
+                    self.form(&team);
                 }
             }
             "revision_proposed" => self.proposed = line["charter"]["body"].clone(),
