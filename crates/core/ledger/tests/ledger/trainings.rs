@@ -96,7 +96,7 @@ fn a_trainer_that_keeps_failing_gets_new_inputs_ever_more_rarely() {
         rig.order(Decision::Abort(AbortReason::TooFewKeys));
         number
     };
-    assert_eq!(Vec::from_iter((0..12).map(fail)), [1, 1, 1, 1, 5, 5, 5, 5, 9, 9, 9, 9]);
+    assert_eq!(Vec::from_iter((0..12).map(fail)), [1, 1, 3, 3, 5, 5, 5, 5, 9, 9, 9, 9]);
 }
 
 #[test]

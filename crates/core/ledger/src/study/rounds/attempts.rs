@@ -109,13 +109,13 @@ impl Attempts {
                 .filter(|_| !self.has_a_stuck_trainer(ended));
     }
 
-    /// Whether a site has just withdrawn from its fourth, eighth or sixteenth round, and so on, other than for a restart. A
+    /// Whether a site has just withdrawn from its second, fourth or eighth round, and so on, other than for a restart. A
     /// trainer may always fail on the same inputs, and a new training gives it another `round`.
     fn has_a_stuck_trainer(&self, ended: &Round) -> bool {
         let failed = ended.withdrawals.iter().filter(|(_, cause)| **cause != WithdrawalCause::UpdateLost);
         failed
             .map(|(site, _)| self.misses(site))
-            .any(|misses| misses >= USUAL_ATTEMPTS && misses.is_power_of_two())
+            .any(|misses| misses >= MISSES_OF_A_FAILING_SITE && misses.is_power_of_two())
     }
 
     /// Notes an abort that a longer wait might have avoided, since only such a one lengthens the waits of the next attempt.
