@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use openraft::errors::Fatal;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use crate::applier::Raft;
 use crate::store::LogStore;
@@ -16,6 +17,11 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_LOG_BYTES: usize = 64 << 20;
 /// Small entries take far more room in the files than in memory, so it is also compacted once that is this much.
 const MAX_PADDING_BYTES: usize = 4 << 20;
+/// A snapshot has the whole state, such as every finished study, however little has changed. So those that the owner asks
+/// for are spaced out to this rate, and what a node writes does not grow with that state.
+const ASKED_BYTES_PER_S: f64 = 256e3;
+/// The owner asks in order to erase secrets, which must not wait longer than this.
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 
 pub(crate) async fn run(
     raft: Raft,
@@ -23,13 +29,16 @@ pub(crate) async fn run(
     requests: &Notify,
     timers: Timers,
 ) -> Result<(), Fatal<Types>> {
+    let (mut is_asked, mut taken_at) = (false, None::<Instant>);
     loop {
-        let asked = tokio::time::timeout(CHECK_INTERVAL, requests.notified()).await.is_ok();
+        is_asked |= tokio::time::timeout(CHECK_INTERVAL, requests.notified()).await.is_ok();
         // A large snapshot is worth writing again only once the log has outgrown it.
         let snapshot_bytes = store.snapshot().map_or(0, |snapshot| snapshot.snapshot.len());
         let is_large = store.log_bytes() > MAX_LOG_BYTES.max(snapshot_bytes)
             || store.padding_bytes() > MAX_PADDING_BYTES.max(snapshot_bytes);
-        if asked || is_large {
+        let pause = Duration::from_secs_f64(snapshot_bytes as f64 / ASKED_BYTES_PER_S).min(LONGEST_PAUSE);
+        if is_large || (is_asked && taken_at.is_none_or(|at| at.elapsed() >= pause)) {
+            (is_asked, taken_at) = (false, Some(Instant::now()));
             raft.trigger().snapshot().await?;
             // Followers that are in touch can meanwhile finish from the log. It also limits how often snapshots are taken.
             tokio::time::sleep(timers.contact()).await;

@@ -1,4 +1,4 @@
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
@@ -29,6 +29,26 @@ async fn a_log_of_many_small_entries_is_compacted_unasked() {
     }
     let is_small = || cluster.folder(1).join("log.wal").metadata().unwrap().len() < 4 << 20;
     cluster.until("a compaction", async || is_small().then_some(())).await;
+}
+
+/// Each command adds a dozen bytes to the state, so a snapshot has nearly a megabyte, which takes over 3 s of the rate.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_state_is_written_less_often_but_no_request_for_that_is_lost() {
+    let cluster = Cluster::running(1).await;
+    let replica = cluster.replica(1);
+    for group in 0..560 {
+        let commands = Vec::from_iter((0..128).map(|index| Command::new(u64::MAX - 128 * group - index)));
+        replica.propose_all(&commands).await.unwrap();
+    }
+    let mut snapshots = cluster.machine(1).snapshots_taken.subscribe();
+    let mut times = Vec::new();
+    for id in 1..=3 {
+        cluster.commit(1, id).await;
+        replica.compact();
+        timeout(Duration::from_secs(60), snapshots.changed()).await.unwrap().unwrap();
+        times.push(Instant::now());
+    }
+    assert!(times[2] - times[0] > Duration::from_secs(4), "{times:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
