@@ -1996,3 +1996,7 @@ The test now follows that study's link, checks its name, and goes on with the sa
 No second reader has checked this yet.
 
 `test_the_guides_lead_from_an_empty_folder_to_a_finished_study` follows the rewritten guides. The hospitals get records and a digest, where they got the trainer and the charter's file. Their agents now run with `--all`, so the test demands that they outlast the study, where it demanded that they exit with 0. `Alliance.finish` still demands that of an agent for one study.
+
+## Proposals of 128 commands
+
+`commands_that_are_proposed_together_are_applied_in_a_row` now proposes up to 128 commands at once, and demands the refusal at 129, where it was 65. [The limit was raised](quick-hundred.md), and its other assertions are the same. No second reader has checked this yet.

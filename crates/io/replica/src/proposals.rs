@@ -20,7 +20,7 @@ const FULL_ENTRY_BYTES: usize = 1 << 20;
 /// proposals gather.
 const MAX_ENTRIES_IN_FLIGHT: usize = 8;
 
-/// Commands that must be in one entry.
+/// Commands that are committed together.
 pub(crate) struct Proposal {
     pub commands: Vec<Bytes>,
     pub outcomes: oneshot::Sender<Result<Vec<Bytes>, Unavailable>>,
@@ -55,7 +55,7 @@ fn gather(
     let (mut proposals, mut commands, mut bytes, mut next) = (Vec::new(), 0, 0, Some(first));
     while let Some(proposal) = next {
         commands += proposal.commands.len();
-        if commands > MAX_COMMANDS_PER_ENTRY || bytes >= FULL_ENTRY_BYTES {
+        if !proposals.is_empty() && (commands > MAX_COMMANDS_PER_ENTRY || bytes >= FULL_ENTRY_BYTES) {
             *left_over = Some(proposal);
             break;
         }

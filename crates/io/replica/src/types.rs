@@ -13,6 +13,8 @@ pub type NodeId = u64;
 pub const MAX_COMMAND_BYTES: usize = 16 << 20;
 /// The indexes that a machine sees derive from this, so it is part of the disk format.
 pub(crate) const MAX_COMMANDS_PER_ENTRY: usize = 64;
+/// A longer proposal than an entry can hold becomes several entries, which are written and sent together.
+pub(crate) const MAX_COMMANDS_PER_PROPOSAL: usize = 2 * MAX_COMMANDS_PER_ENTRY;
 
 openraft::declare_raft_types!(
     pub(crate) Types:

@@ -1,4 +1,4 @@
-//! Begins a quick study's next round in the entry that saves the last, with the keys that its sites have sent ahead.
+//! Begins a quick study's next round in the commit that saves the last, with the keys that its sites have sent ahead.
 //!
 //! These are ordinary commands, which the ledger judges one by one. If the save fails, the round is still open, and they
 //! do nothing.

@@ -8,8 +8,8 @@ use wardround_protocol::Timing;
 
 use crate::{Round, Study};
 
-/// The most sites of a small round. A command for each must fit in one entry of the log, with a few to spare.
-pub const MAX_SMALL_SITES: usize = 60;
+/// The most sites of a small round. A command for each must fit in one proposal to the log, with a few to spare.
+pub const MAX_SMALL_SITES: usize = 100;
 /// The most bytes of words and commitments that a batch may have in the log.
 pub(crate) const MAX_LOGGED_SUM_BYTES: u64 = 768 << 10;
 /// The most bytes that change in a quick study's model. Its words take twice as many.

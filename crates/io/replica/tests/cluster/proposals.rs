@@ -37,14 +37,14 @@ async fn a_burst_is_applied_once_each_and_every_proposer_gets_its_own_outcome() 
 async fn commands_that_are_proposed_together_are_applied_in_a_row() {
     let cluster = &Cluster::running(3).await;
     let propose = |group: u64| async move {
-        let commands = Vec::from_iter((0..=group % 64).map(|index| Command::new(100 * group + index)));
+        let commands = Vec::from_iter((0..=group % 128).map(|index| Command::new(200 * group + index)));
         let positions = cluster.replica(1 + group % 3).propose_all(&commands).await.unwrap();
         let ids = positions.iter().map(|&position| cluster.machine(1 + group % 3).id_at(position).unwrap());
-        assert!(ids.eq(100 * group..=100 * group + group % 64));
+        assert!(ids.eq(200 * group..=200 * group + group % 128));
         assert!(positions.windows(2).all(|pair| pair[1] == pair[0] + 1));
     };
     join_all((1..=200).map(propose)).await;
-    assert_eq!(cluster.replica(1).propose_all(&vec![Command::new(1); 65]).await, Err(Unavailable::TooLarge));
+    assert_eq!(cluster.replica(1).propose_all(&vec![Command::new(1); 129]).await, Err(Unavailable::TooLarge));
 }
 
 #[tokio::test(flavor = "multi_thread")]
