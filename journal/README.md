@@ -40,6 +40,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
   - [A newcomer can be put beside sites that an earlier sum has shown](bug-newcomer-beside-exposed-sites.md)
   - [A restore from before the first round forgets the weights of a study that needs all its sites](bug-restore-forgets-weights.md)
 - [A team's uploads wait for each other at the nodes](parking.md)
+- [Long uploads stay in memory, and share their sums](upload-memory.md)
 - [Deciding the retry rule](retry-rule.md)
 - [Opening the size histograms before the updates](votes-first.md)
 - [The inquest](inquest.md)
@@ -177,6 +178,8 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Small rounds: an append-only log, fewer commits, and keys sent ahead](small-rounds.md)
 - [A commit takes one round trip, and still two syncs](commit-path.md)
 - [A small round commits five times](few-commits.md)
+- [Quick studies of 100 sites](quick-hundred.md)
+- [Snapshots are spaced out by their size](snapshot-pace.md)
 - [Three changes that did not speed up a small round](small-rounds-again.md)
 
 ## Testing

@@ -8,6 +8,8 @@
 //! Copying a sum costs more than receiving an upload. So the node rests between sums:
 //! briefly under load, and for long while sites are still training, when the round could not close anyway.
 
+mod company;
+
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,6 +25,7 @@ use wardround_ledger::{Admission, Batch, BootId, Command, Outcome, Verdict};
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{OFFER_HOLD, RoundId, Stage, Work};
 
+use self::company::LONG_UPLOAD_BYTES;
 use super::blob::Blob;
 use super::relay::{self, Delivery};
 use super::slot::Proven;
@@ -139,7 +142,10 @@ impl Batcher {
             let pause = if is_sum { rest.after(began.elapsed()) } else { Duration::ZERO };
             rest_until = Instant::now() + if pause < SHORTEST_REST { Duration::ZERO } else { pause };
             self.settle(uploads, deliveries, verdicts).await;
-            self.rest_while_sites_train(round, pause * REST_PER_BATCH_WHILE_TRAINING).await;
+            // Long uploads wait before their batch instead.
+            if words < LONG_UPLOAD_BYTES {
+                self.rest_while_sites_train(round, pause * REST_PER_BATCH_WHILE_TRAINING).await;
+            }
         }
     }
 
@@ -208,12 +214,19 @@ impl Batcher {
         }
     }
 
-    /// Like [`Self::welcome_uploads`], but the leader of a small round waits a moment for the rest of its uploads.
+    /// Like [`Self::welcome_uploads`], but the leader of a small round waits a moment for the rest of its uploads,
+    /// and long uploads wait for others.
     async fn gathered_uploads(&self, signals: &StudySignals, rest_until: Instant) -> Vec<Proven> {
-        let (mut entries, mut deadline) = (signals.changes(), None);
+        let (mut entries, mut began) = (signals.changes(), None);
         loop {
             let uploads = self.welcome_uploads(signals, rest_until).await;
-            let deadline = *deadline.get_or_insert(Instant::now() + self.log.timing.round_trip());
+            let began = *began.get_or_insert_with(Instant::now);
+            if self.wait_for_company(&uploads, began.elapsed()) {
+                drop(uploads);
+                sleep(self.log.timing.retry_pause()).await;
+                continue;
+            }
+            let deadline = began + self.log.timing.round_trip();
             let sites = uploads.iter().map(|proven| proven.upload().site()).collect();
             if Instant::now() >= deadline
                 || !super::is_small(uploads[0].slot.size.body)

@@ -39,6 +39,7 @@ use crate::peers::gossip::Gossip;
 use crate::peers::presence::Presence;
 use crate::peers::{Peers, RaftNetwork, Report};
 use crate::resources::budget::Budget;
+use crate::resources::memory;
 use crate::resources::throttle::Throttle;
 use crate::startup::cluster_id::ClusterId;
 use crate::startup::format;
@@ -87,7 +88,8 @@ impl Node {
         if !audit.is_empty() || !disk.sub("models")?.list()?.is_empty() {
             wardround_replica::expect_log(&disk.sub("log")?)?;
         }
-        let (peers, budget) = (Peers::new(kit, boot_id.node, cluster_id), Budget::default());
+        let peers = Peers::new(kit, boot_id.node, cluster_id);
+        let budget = Budget::new(memory::for_uploads(boot_id.node, &kit.nodes)?);
         let timing = Timing::of(kit);
         let throttle = Arc::new(Throttle::new(timing));
         let machine = Arc::new(Machine::open(kit.clone(), disk.clone(), audit, peers.clone(), observer)?);

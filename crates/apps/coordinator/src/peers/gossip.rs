@@ -109,6 +109,11 @@ impl Gossip {
             .any(|report| report.status.sickness.is_none() && report.uploads.contains(upload))
     }
 
+    /// How many whole uploads wait for a verdict at the peers.
+    pub fn whole_uploads(&self) -> usize {
+        self.reports.borrow().values().map(|report| report.uploads.len()).sum()
+    }
+
     /// The working peers that have a copy of this upload, each after its number of chunks.
     pub fn copies_of(&self, key: &Digest) -> BTreeSet<(usize, NodeId)> {
         let reports = self.reports.borrow();

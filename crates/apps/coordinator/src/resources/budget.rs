@@ -4,6 +4,8 @@
 
 use tokio::sync::watch;
 
+use super::memory::LEAST_FOR_UPLOADS;
+
 /// What some memory is for. Each has a limit of its own, so that none can use up another's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Account {
@@ -15,8 +17,8 @@ pub enum Account {
     Chunks,
 }
 
-/// Indexed by [`Account`].
-const LIMITS: [usize; 3] = [640 << 20, 32 << 20, 128 << 20];
+/// Indexed by [`Account`]. The first grows with the machine.
+const LIMITS: [usize; 3] = [LEAST_FOR_UPLOADS, 32 << 20, 128 << 20];
 /// About what an invited site's connections and encrypted shares take on each node.
 const BYTES_PER_SITE: usize = 128 << 10;
 /// Sites are charged no more than this part of the account, so that uploads are left room to work in.
@@ -37,16 +39,21 @@ pub struct Claim {
 
 impl Default for Budget {
     fn default() -> Self {
+        Self::new(LEAST_FOR_UPLOADS)
+    }
+}
+
+impl Budget {
+    pub fn new(for_uploads: usize) -> Self {
         let mut limits = LIMITS;
+        limits[Account::Uploads as usize] = for_uploads;
         if wardround_threads::is_simulated() {
             // Its uploads are tiny, and should lack memory too.
             limits[Account::Uploads as usize] >>= [0, 0, 12, 30][rand::random_range(0..4)];
         }
         Self { limits, spent: watch::Sender::default() }
     }
-}
 
-impl Budget {
     /// Sets memory aside for this many invited sites, so that a node with thousands of them holds fewer uploads whole.
     pub fn claim_for_sites(&self, sites: usize) -> Claim {
         let bytes = (sites * BYTES_PER_SITE).min(self.limit(Account::Uploads) / LIMIT_PER_BYTE_FOR_SITES);

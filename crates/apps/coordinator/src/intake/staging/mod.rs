@@ -21,7 +21,7 @@ use super::store::BatchStore;
 use crate::resources::budget::Account;
 
 /// With this many uploads in a batch, its copy costs a sixteenth of what receiving them does.
-const ENOUGH_FOR_A_BATCH: usize = 16;
+pub const ENOUGH_FOR_A_BATCH: usize = 16;
 
 pub struct Staging {
     pub rooms: Rooms,

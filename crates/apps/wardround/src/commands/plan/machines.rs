@@ -6,7 +6,7 @@ use wardround_protocol::Room;
 use super::Args;
 use super::sizes::Sizes;
 
-/// A node's budgets hold it within this, however large the model is.
+/// A node's budgets hold it within this, however large the model is. Only a machine with memory to spare gives uploads more.
 const MOST_NODE_MEMORY: f64 = 1.5e9;
 /// What a program takes apart from a model's values.
 const LEAST_MEMORY: f64 = 0.2e9;
@@ -44,7 +44,8 @@ impl Machines {
         let Self { node_memory_gb, node_round_disk_gb, node_version_disk_gb, site_memory_gb, site_disk_gb } =
             self;
         format!(
-            "memory       up to {node_memory_gb:.1} GB on a node, and {site_memory_gb:.1} GB at a site beside its trainer\n\
+            "memory       up to {node_memory_gb:.1} GB on a node, and {site_memory_gb:.1} GB at a site beside its trainer; \
+             a larger node uses more, to spare its disk\n\
              node disks   {node_round_disk_gb:.2} GB free for a round, and {node_version_disk_gb:.2} GB for each version that is kept\n\
              site disks   {site_disk_gb:.2} GB"
         )
