@@ -216,8 +216,11 @@ impl Gossip {
                 biased;
                 answer = &mut asking => {
                     self.failures.note_silence(peer.id, false);
-                    // The connection was open, so a prompt error means that the peer has closed it. A frozen one would not.
-                    if let (Err(_), Some(last)) = (&answer, self.reports.borrow().get(&peer.id)) {
+                    // The connection was open, so a prompt error means that the peer has closed it, as a frozen one would
+                    // not. So does a prompt answer from its next process, since no machine boots that quickly.
+                    if let Some(last) = self.reports.borrow().get(&peer.id)
+                        && !answer.as_ref().is_ok_and(|report| report.boot_id == last.boot_id)
+                    {
                         presence.note_hang_up_of(last.boot_id);
                     }
                     answer
