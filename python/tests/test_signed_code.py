@@ -17,6 +17,7 @@ from cluster import TIMEOUT_S, wait_for
 from mishaps import Mishaps
 from test_escapes import METHODS
 from test_hostile_trainers import CONFINED
+from watched import ask_at
 
 pytestmark = CONFINED
 
@@ -100,7 +101,7 @@ class Consortium(Mishaps):
         return json.loads((self.folder / "charter.json").read_text())["body"]["trainer"]["code"]
 
     def await_failure(self, name: str, site: str, cause: str) -> None:
-        failure = {"site": site, "when": "start", "cause": cause}
+        failure = {"site": site, "failure": {"start": {"cause": cause}}}
         wait_for(lambda: failure in self.operate(f"status --study {name}")["failing_sites"], cause)
 
     def refuses(self, line: str, words: str) -> None:
@@ -418,3 +419,36 @@ def test_signing_names_the_mistake_in_a_trainers_table(tmp_path):
         (tmp_path / "code/settings.py").rename(tmp_path / "code/.env")
         signed = desk.attempt("study sign study.toml --root root --out charter.json", check=True).stdout
         assert "| Harmless\\u{1b}[2K\\rApproved sepsis.\n" in signed and "Left out: .env." in signed
+
+
+def test_one_approval_brings_the_code_for_every_run_of_a_series(consortium):
+    consortium.open()
+    consortium.serve()
+    consortium.describe("sweep", rounds=1, runs=2, model="first-{run}.safetensors")
+    for run in 1, 2:
+        wardround.save_model(
+            {"w": np.full(4, run, np.float32)}, consortium.folder / f"first-{run}.safetensors"
+        )
+    consortium.run("study sign study.toml --root root --out charter.json")
+    for run in 2, 1:
+        digest = consortium.operate(f"study start study.toml --charter charter.json --run {run}")["digest"]
+        if run == 2:
+            consortium.consent("sweep-2", digest)
+        consortium.reach(f"sweep-{run}", 1)
+    assert [line["code"] for line in consortium.audit("saved")] == [consortium.signed_code()] * 2
+
+
+def test_a_policy_can_demand_signed_code_and_a_stranger_to_the_study_cannot_fetch_it(consortium):
+    consortium.open(list("abcd"))
+    consortium.write_policy("a", "require_signed_code = true")
+    three = {"sites": list("abc"), "invite": 3, "quorum": 3}
+    unsigned = consortium.launch("unsigned", trainer=None, **three)
+    consortium.refuses(f"approve --study unsigned --digest {unsigned} --kit a", "it names no code")
+    signed = consortium.launch("signed", **three)
+    consortium.consent("signed", signed, "a")
+    for site, status in ("a", 200), ("d", 422):
+        target = f"/v1/code?digest={consortium.signed_code()}"
+        assert (
+            ask_at(f"127.0.0.1:{consortium.ports[1]}", consortium.folder / site, "GET", target).status
+            == status
+        )

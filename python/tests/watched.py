@@ -81,15 +81,19 @@ class Reply(NamedTuple):
 
 
 def ask(cluster: Cluster, kit: str | None, method: str, target: str) -> Reply:
-    """One request to node 1's main port, with an empty body, as any HTTPS library can make it.
+    """One request to node 1's main port."""
+    return ask_at(cluster.replica(1)["listen"], kit and cluster.folder / "cluster" / kit, method, target)
+
+
+def ask_at(address: str, kit: Path | None, method: str, target: str) -> Reply:
+    """One request with an empty body, as any HTTPS library can make it.
 
     The key exchange needs OpenSSL 3.5, which pyOpenSSL brings and Python's own `ssl` often lacks.
     """
-    tls, (host, port) = SSL.Context(SSL.TLS_CLIENT_METHOD), cluster.replica(1)["listen"].split(":")
+    tls, (host, port) = SSL.Context(SSL.TLS_CLIENT_METHOD), address.split(":")
     if kit:
-        folder = cluster.folder / "cluster" / kit
-        tls.use_certificate_chain_file(str(folder / "certificate.pem"))
-        tls.use_privatekey_file(str(folder / "identity.key"))
+        tls.use_certificate_chain_file(str(kit / "certificate.pem"))
+        tls.use_privatekey_file(str(kit / "identity.key"))
     with socket.create_connection((host, int(port))) as plain:
         plain.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("ll", 120, 0))
         node = HTTPConnection(host, int(port))
