@@ -502,7 +502,8 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         } else {
             info!(round, version, "invited again; the trainer goes on");
         }
-        self.nodes.note_work(round, if is_finished { Work::Trained } else { Work::Training });
+        let under_way = if self.nodes.work() == Work::Queued { Work::Queued } else { Work::Training };
+        self.nodes.note_work(round, if is_finished { Work::Trained } else { under_way });
     }
 
     fn note_invitation(&mut self, invitation: &Invitation) {

@@ -101,6 +101,15 @@ impl<L: Link> Nodes<L> {
         self.polls.work.send_modify(|latest| *latest = (latest.0.max(round), work));
     }
 
+    /// Notes that a queued trainer has got its turn. That may be in a later round than the one in which it began to wait.
+    pub fn note_turn(&self) {
+        self.polls.work.send_modify(|(_, work)| {
+            if *work == Work::Queued {
+                *work = Work::Training
+            }
+        });
+    }
+
     /// Tells the node if the site finishes training during this poll, and the round's cohort is still open a moment
     /// later. The leader may be keeping it open for an absent site, and should hear now that this has a cost.
     async fn report_if_held_up(&self, node: usize, poll: Poll) -> Infallible {
