@@ -29,7 +29,7 @@ Uploads get an eighth of the machine or a quarter of the container's limit, and 
 A sum is written at two nodes, so `k` uploads in it cost `2/k` each. A long upload now waits while the round still needs an upload that no node has in full. It goes on when the waiting uploads fill half the memory or number 16, or after a twentieth of the box and at most 20 s.
 This replaces, for long uploads, the rest that a node took after a sum while sites were training.
 
-Our first rule waited only while most of the node's own uploads were still arriving. It gained next to nothing: an upload whose words are there looks idle while its site proves, and the sums had under two uploads on average.
+Our first rule waited only while most of the node's own uploads were still arriving. We did not measure it apart from the memory, but by the bytes between the nodes, the sums still had only about two uploads. An upload whose words are there looks idle while its site proves.
 
 **The cost.** Receipts come later. If a node dies, the sites of its waiting uploads send them again, which is at most half its memory or 16 uploads. We did not measure that. The last sum is also larger, and the nodes may take 0.3 s to hear that the last upload has come.
 
