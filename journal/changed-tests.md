@@ -2000,3 +2000,19 @@ No second reader has checked this yet.
 ## Proposals of 128 commands
 
 `commands_that_are_proposed_together_are_applied_in_a_row` now proposes up to 128 commands at once, and demands the refusal at 129, where it was 65. [The limit was raised](quick-hundred.md), and its other assertions are the same. No second reader has checked this yet.
+## Sending an update again
+
+These changed with [the rule that an update outlasts its round](sending-again.md). No second reader has checked them yet, but for the solver's.
+
+| Tests | Change | Why it is as strict |
+|---|---|---|
+| `a_needed_site_that_reboots_before_its_upload…` | It was an expected failure that demanded no aborted round, and now counts the trainers' calls | The fix keeps the abort, and removes its cost. It demands two calls of the rebooted site and one of each other. |
+| Three tests in `machine/reboots.rs`, and `a_power_cut_between_the_words_and_the_trailer…` | They expect the withdrawn site to train | They still demand that it masks and sends nothing more in that round. |
+| `closing_or_a_new_round_cancels_a_hung_trainer` | The trainer is cancelled when the version is saved, and not at the seal | That is the new rule. The limit of a second is the same. |
+| The site's tests that go on to a next round | That round begins a new training | So they play what they did before. `machine/attempts.rs` and `hostile/again.rs` play the other case. |
+| The tests in `inquest/wraps.rs` | An amendment has all sites train again after the wrap | They need the spikes to be gone from the retry. A new test sends the spiked updates again. |
+| `a_study_that_needs_every_site_goes_on_with_one_that_lost_its_state` | Two rounds are lost, and not one | **It is looser by one abort,** in which the site says that it lacks its update. It now also demands that nobody trains in that round. |
+| The test of binding | Its trainer is steered by what a task holds, and no longer by the whole invitation | An attempt's round, quorum and teams reach no trainer, and its deadline only as the time left. A new test demands that of the round. |
+| `an_aborted_sum_is_not_opened_again_once_a_record_has_been_replaced` | Its sum is lost to `--validate` | It is still an expected failure. Other retries no longer have the bug. |
+| The solver's histories | Sites restart, which changes the draws | Seed 56 then showed a fault of the observer, which was mended by itself. |
+| The deterministic simulation's mean and sums | They go by the training's number | A new promise demands that no agent trains twice without a reason. |
