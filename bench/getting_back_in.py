@@ -27,7 +27,7 @@ LEAST_TRAINING_SHARE = 0.1
 @dataclass(frozen=True)
 class Load:
     name: str
-    uplinks_mbit_s: list[float]
+    uplinks_mbit_s: list[int]
     upload_mbit: float
     box_s: float
     training_s: float
@@ -87,7 +87,7 @@ def play(load: Load, set_up_s: float, deal_s: float, rng: np.random.Generator) -
     starts[site] = back + min(wanted[site], max(least, load.box_s - back - upload[site]))
 
     def is_in_time(needed: float) -> bool:
-        return back < without.seconds and back + needed < load.box_s + worth
+        return bool(back < without.seconds and back + needed < load.box_s + worth)
 
     fresh = without
     if is_in_time(least + upload[site] + deal_s):
