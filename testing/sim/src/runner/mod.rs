@@ -169,7 +169,6 @@ async fn wind_up(
     // A study that broke off has missed its later events, which says nothing new.
     let missed = if finished { director.script.missed(scenario.whens(), director.saved) } else { Vec::new() };
     let mut notes = stage.venue.notes(scenario);
-    notes.extend(scenario.studies().filter_map(|study| study.note_on_quorum()));
     notes.extend(stage.all().flat_map(Stage::notes));
     notes.dedup();
     notes.extend(director.script.notes().chain(scenario.garbage.iter().flat_map(|event| event.notes())));

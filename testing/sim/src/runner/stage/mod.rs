@@ -98,7 +98,8 @@ impl Stage {
                     "the quorum is {quorum} in place of {written_quorum}, which signing refuses for teams"
                 )
             });
-            let mut world = world;
+            let (notes, mut world) =
+                (Vec::from_iter(world.scenario.note_on_quorum().into_iter().chain(note)), world);
             world.scenario.study.quorum = quorum;
             Ok(Self {
                 further: Vec::new(),
@@ -109,7 +110,7 @@ impl Stage {
                 study: NewStudy { charter: root.sign(charter), settings, first_model },
                 file,
                 revisions: Mutex::default(),
-                notes: Vec::from_iter(note).into(),
+                notes: notes.into(),
                 recorder,
                 world,
                 folder,
