@@ -57,6 +57,15 @@ async fn an_upload_goes_elsewhere_when_its_node_is_paused() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_upload_that_is_quicker_than_a_probe_leaves_a_paused_node_with_the_poll() {
+    let (rig, home) = uploading(SECOND / 5).await;
+    rig.state().nodes[home].paused = true;
+    rig.state().piece_time = Duration::ZERO;
+    let took = accepted(&rig).await;
+    assert!(took < 2 * SECOND, "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_upload_that_makes_progress_is_not_abandoned_with_the_poll() {
     let (rig, home) = uploading(5 * SECOND).await;
     rig.state().nodes[home].drops_polls = true;

@@ -257,9 +257,9 @@ impl<'a, L: Link> Route<'a, L> {
         loop {
             self.nodes.until(|picker| picker.current() != *node).await;
             activity.quiet_for(timing.prompt_answer(), timing).await;
-            // The failed poll was probe enough, if starting over is quicker than another probe.
+            // The failed poll was probe enough, if starting over is quicker than another probe of a frozen node.
             let poll_has_just_failed = was_polled && !self.nodes.learned().failed_back;
-            if poll_has_just_failed && activity.at_stake() < timing.round_trip() {
+            if poll_has_just_failed && activity.at_stake() < timing.suspicion() {
                 return;
             }
             let last = activity.signs().last;
