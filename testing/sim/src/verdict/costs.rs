@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::Serialize;
+use wardround_disclosure::Team;
 use wardround_identity::Name;
 use wardround_protocol::{AbortReason, Event};
 
@@ -49,6 +50,7 @@ struct Round<'a> {
     during_us: Range<u64>,
     invited: &'a [Name],
     sealed: &'a [Name],
+    teams: Vec<&'a Team>,
     /// `None` if it was aborted.
     counted: Option<&'a [Name]>,
     is_repeated: bool,
@@ -109,7 +111,7 @@ impl Costs {
         }
     }
 
-    /// A training that was repeated, or that finished and is in no version, is charged to a blow that its site suffered in that round, or any invited site
+    /// A training that was repeated, or that finished and is in no version, is charged to a blow that its team suffered in that round, or any invited site
     /// if the round was aborted. Otherwise the nodes' last fault is blamed, unless the round was repeated for its encoding.
     /// The trainings of a site that was convicted are left out, since every study refuses them.
     fn charge_trainings(&mut self, incidents: &[Incident], record: &[Entry], rounds: &BTreeMap<u64, Round>) {
@@ -126,7 +128,11 @@ impl Costs {
                 continue;
             }
             let mut earlier = incidents.iter().rev().filter(|it| it.during_us.start < round.during_us.end);
-            let matters = |hit: &Name| hit == site || round.counted.is_none() && round.invited.contains(hit);
+            let team = round.teams.iter().find(|team| team.0.contains_key(site));
+            let is_in_its_team =
+                |hit: &Name| hit == site || team.is_some_and(|team| team.0.contains_key(hit));
+            let matters =
+                |hit: &Name| is_in_its_team(hit) || round.counted.is_none() && round.invited.contains(hit);
             let blow = earlier
                 .clone()
                 .find(|it| it.during_us.end >= round.during_us.start && it.site.is_some_and(matters));
@@ -187,12 +193,15 @@ fn incidents<'a>(record: &'a [Entry], timeline: &Timeline) -> Vec<Incident<'a>> 
 
 /// The rounds that have ended, by number.
 fn rounds<'a>(timeline: &'a Timeline) -> BTreeMap<u64, Round<'a>> {
-    let mut rounds = BTreeMap::<u64, Round>::new();
+    let (mut rounds, mut teams) = (BTreeMap::<u64, Round>::new(), Vec::new());
     for (seen_us, line) in &timeline.lines {
         match &line.event {
+            Event::TeamsFormed { teams: more, .. } => teams.extend(more),
+            Event::Revised { teams: Some(mended), .. } => teams = mended.iter().collect(),
             Event::Invited { round, sites, .. } => {
                 let round = rounds.entry(*round).or_default();
-                (round.during_us.start, round.invited) = (proposed_us(line), sites);
+                (round.during_us.start, round.invited, round.teams) =
+                    (proposed_us(line), sites, teams.clone());
             }
             Event::Sealed { round, sites } => rounds.entry(*round).or_default().sealed = sites,
             Event::Saved { round, sites, .. } => {
@@ -254,6 +263,21 @@ mod tests {
             let timeline = Timeline::of(&record);
             let (invited, mut costs) = ([0, 1].map(site_name), Costs::default());
             let round = Round { during_us: 10_000_000..20_000_000, invited: &invited, ..Round::default() };
+            costs.charge_trainings(&incidents(&record, &timeline), &record, &[(1, round)].into());
+            costs.trainings_lost_to_nodes()
+        };
+        assert_eq!([lost_to_nodes(1), lost_to_nodes(2)], [0, 1]);
+    }
+
+    #[test]
+    fn a_training_that_is_left_out_for_a_mates_sake_is_not_blamed_on_the_nodes() {
+        let lost_to_nodes = |mate| {
+            let trained = Fact::Trained { site: site_name(0), round: 1 };
+            let record = record([(1, kill()), (10, began()), (11, trained), (13, reboot(1))]);
+            let (timeline, mut costs) = (Timeline::of(&record), Costs::default());
+            let team = Team([0, mate].map(|site| (site_name(site), 1)).into());
+            let during_us = 10_000_000..20_000_000;
+            let round = Round { during_us, teams: vec![&team], counted: Some(&[]), ..Round::default() };
             costs.charge_trainings(&incidents(&record, &timeline), &record, &[(1, round)].into());
             costs.trainings_lost_to_nodes()
         };
