@@ -2,11 +2,17 @@
 
 from collections import Counter
 
+from check_again import check_again
 from check_log import check_one_log, check_rounds, check_verdicts
 from check_models import check_readers, check_steps
 from check_progress import check_nothing_is_lost, check_studies_go_on, check_who_is_counted
 from history import Findings, History
 from record import Record
+
+
+def check_trainings(history: History, found: Findings) -> None:
+    check_again(history.lines, history.trainings, history.has_restarted, found)
+
 
 RULES = [
     check_one_log,
@@ -14,6 +20,7 @@ RULES = [
     check_verdicts,
     check_readers,
     check_steps,
+    check_trainings,
     check_who_is_counted,
     check_nothing_is_lost,
     check_studies_go_on,

@@ -1,6 +1,7 @@
 """The episodes' rules for pooled and shown figures, the best version, patience and the scoring round."""
 
 import math
+from collections import defaultdict
 
 import numpy as np
 from check_episode import Check
@@ -36,7 +37,7 @@ def _vote(trial: Trial, sites: list[int], version: int, rival: int | None) -> st
 
 def _check_figures(check: Check, trial: Trial, line: Row) -> None:
     """Holds a line's losses against what the trainers reported."""
-    own = {"study": trial.name, "round": line["round"]}
+    own = {"study": trial.name, "round": check.trainings.number[trial.name, line["round"]]}
     reported = {
         it["site"]: it["loss"] for it in check.record.rows("evaluations") if own.items() <= it.items()
     }
@@ -60,6 +61,8 @@ def _follow(check: Check, trial: Trial) -> None:
     bests: list[tuple[float, int | None]] = []
     misses, is_fresh, newest, kinds, scoring = 0, True, 0, list[str](), dict[int, bool]()
     winners, deleted, owed = list[int](), set[int](), None
+    #: By training, the best version at each of its attempts.
+    rivals = defaultdict[int, set[int | None]](set)
     for line in (line for line in check.lines if line.get("study") == trial.name):
         kind, seq, has_run_out = line["kind"], line["seq"], misses >= trial.best["patience"]
         rival = next((it for it in reversed(winners) if it not in deleted), None)
@@ -83,6 +86,7 @@ def _follow(check: Check, trial: Trial) -> None:
             check.require("best.patience_ends_training", is_due, seq, misses)
         elif kind == "invited":
             scoring[line["round"]] = has_run_out
+            rivals[check.trainings.number[trial.name, line["round"]]].add(rival)
             check.require("best.patience_ends_training", has_run_out == ("patience_ran_out" in kinds), seq)
         elif kind == "scored":
             is_due = has_run_out and line["version"] == newest and kind not in kinds
@@ -100,6 +104,10 @@ def _follow(check: Check, trial: Trial) -> None:
         kinds.append(kind)
     for row in (row for row in check.record.rows("evaluations") if row["study"] == trial.name):
         check.require("best.last_version_is_scored", row["is_scoring"] == scoring[row["round"]], row)
+    for row in (row for row in check.record.rows("rivals") if row["study"] == trial.name):
+        # A restore from a backup may have lost the round.
+        if row["round"] in rivals or not check.restores:
+            check.require("best.follows_the_rule", row["version"] in rivals[row["round"]], row)
     for row in (row for row in check.record.rows("bests") if row["study"] == trial.name):
         _, version = [best for best in bests if best[0] < row["t"]][-1]
         is_right = row["version"] == version and (

@@ -1,6 +1,6 @@
 """The episodes' rules for secrets, hostile requests, upkeep, validation and the length of waits."""
 
-from collections import Counter, defaultdict
+from collections import Counter
 
 import numpy as np
 from check_episode import Check
@@ -41,16 +41,13 @@ def _check_secrets(check: Check) -> None:
         has_run = any(line.get("study") == row["study"] and line["kind"] == "invited" for line in check.lines)
         check.require("sums.hide_each_site", row["code"] and not has_run, row)
     for row in record.rows("signs"):
-        own = {"kind": "accepted", "study": row["study"], "round": row["round"], "site": f"s{row['site']}"}
-        check.require("sums.hide_each_site", not any(own.items() <= it.items() for it in check.lines), row)
-    still = defaultdict[tuple[str, int], set[int]](set)
-    for row in record.rows("still"):
-        still[row["study"], row["round"]].add(row["site"])
-    for key, sites in still.items():
-        movers = check.rounds[key].counted - sites
-        if "opened" in check.rounds[key].times:
+        sent = {check.trainings.draw(*upload) for upload in check.trainings.accepted}
+        check.require("sums.hide_each_site", row["draw"] not in sent, row)
+    for key, current in check.rounds.items() if check.still else []:
+        movers = check.movers(current)
+        if "opened" in current.times:
             # A sum of zeros holds nobody's update.
-            is_hidden = not movers if check.rounds[key].is_zero else len(movers) > 2
+            is_hidden = not movers if current.is_zero else len(movers) > 2
             check.require("sums.hide_each_site", is_hidden, key)
     for name, trial in check.trials.items():
         for line in check.versions[name][1:] if trial.has_other_tensors else []:

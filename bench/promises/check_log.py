@@ -94,7 +94,8 @@ def check_rounds(history: History, found: Findings) -> None:
             current.times[kind] = history.time_of(line)
     found.require("admission.revocation_logged", revoked == {REVOKED_SITE})
     for study in filter(history.plan.has_teams, history.plan.studies):
-        for number, teams in follow_teams(history.lines, study.name, study.weight, found).items():
+        by_round = follow_teams(history.lines, study.name, lambda site, _, it=study: it.weight(site), found)
+        for number, teams in by_round.items():
             history.rounds[study.name, number].teams = teams
 
 
@@ -222,9 +223,8 @@ def _check_exact_outages(history: History, found: Findings) -> None:
     struck: dict[float, list[Row]] = {}
     for row in history.record.rows("downtimes-*"):
         struck.setdefault(row["at_s"], []).append(row)
-    submitted = {(it["study"], it["round"], it["site"]): it["t"] for it in history.record.rows("submissions")}
     confirmed = [
-        (submitted.get((study.name, row["round"], site), 0), history.start + at_s)
+        (history.trainings.submitted(study.name, row["round"], site) or 0, history.start + at_s)
         for study, site, at_s, row in history.heard()
         if row["message"] == "the update was accepted"
     ]

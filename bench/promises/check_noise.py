@@ -41,7 +41,7 @@ def _blur_in(check: Check, current: Round, model: Vector) -> Vector:
     trial, sites = current.trial, sorted(current.counted)
     base, weights = check.fingerprint(trial.name, current.base), trial.weights(sites)
     parts = [
-        trial.update(site, current.number, base).astype(np.float64) * weight / sum(weights)
+        check.update(trial, current.number, site, base) * weight / sum(weights)
         for site, weight in zip(sites, weights, strict=True)
     ]
     step = model - check.model(trial.name, current.base)
@@ -91,19 +91,16 @@ def _check_privacy(check: Check, trial: Trial) -> None:
             spent = epsilon_of(max(map(len, uploads.values())) * cost)
             is_true = math.isclose(line["epsilon_spent"], spent, rel_tol=0.02)
             check.require("noise.is_paid_for", is_true, line["seq"], line["epsilon_spent"], spent)
-    began, ended = (
-        {(row["round"], row["site"]): row["t"] for row in record.rows(kind) if row["study"] == name}
-        for kind in ("tasks", "submissions")
-    )
     for current in _saved_rounds(check, trial):
         number, count = current.number, len(current.counted)
-        updates = np.stack([trial.update(site, number, "") for site in paid], 1).astype(np.float64)
+        updates = np.stack([check.update(trial, number, site) for site in paid], 1)
         updates /= np.linalg.norm(updates, axis=0)
         total = (check.model(name, current.base + 1) - check.model(name, current.base)) * count
         times = np.round(np.linalg.lstsq(updates, total, rcond=None)[0])
         for site in paid:
             # A site whose trainer is late sends noise alone.
-            took = ended.get((number, site), math.inf) - began.get((number, site), 0)
+            call = check.trainings.call(name, number, site) or {"t": 0}
+            took = (check.trainings.submitted(name, number, site) or math.inf) - call["t"]
             is_counted = site in current.counted
             is_right = (is_counted and took < LEAST_TRAINING_S) <= times[site] <= is_counted
             check.require("noise.is_whole", is_right, name, number, site, times[site])

@@ -73,7 +73,7 @@ def _check_sums(check: Check) -> None:
                 "sums.count_the_same_sites", line["sites"] == check.versions[name][1]["sites"], *case
             )
             pooled = wardround.load_sums(check.record.folder / "models" / line["hash"])
-            added = [trial.sums(site, line["round"]) for site in sites]
+            added = [trial.sums(site, check.trainings.draw(name, line["round"], site)) for site in sites]
             for key, (_, limit) in SUMS.items():
                 true = np.array(
                     [math.fsum(values) for values in zip(*(it[key] for it in added), strict=True)]

@@ -7,8 +7,9 @@ from dataclasses import replace
 from pathlib import Path
 
 from body import with_a_flip
-from episodes import ADAM, Parcel, episode
+from episodes import ADAM, Parcel, abort_an_opened_round, episode
 from episodes_proofs import cheat, deliver
+from episodes_teams import vanish
 from stage import Stage
 from trials import Trial
 
@@ -64,6 +65,17 @@ def aggregators_in_uploads(stage: Stage) -> None:
     for moment, fault in [*strikes, *((moment, "disks") for moment in ("upload", "receipts", "seal"))]:
         strike(stage, moment, fault)
     stage.expect_progress("at the end")
+
+
+@episode
+def aggregators_with_teams(stage: Stage) -> None:
+    """Aggregators that hold whole teams' uploads fail. Then a site vanishes, and an opened sum is lost."""
+    begin(stage, Trial("adam", 21, 12, 90, ADAM, values=1_600_000, has_teams=True))
+    for moment, fault in [("upload", "restart"), ("receipts", "disks"), ("upload", "disks")]:
+        strike(stage, moment, fault)
+    vanish(stage, 20, after=19)
+    abort_an_opened_round(stage, "adam", [0])
+    stage.expect_progress("without two teams", limit_s=150)
 
 
 @episode

@@ -188,10 +188,8 @@ def one_site_in_a_sum(stage: Stage) -> None:
     stage.expect_progress("after the trainers were mended")
 
 
-@episode
-def heavy_sites(stage: Stage) -> None:
-    """Three sites have three records each. The four large ones leave until two are left, and then one."""
-    stage.begin(3, [Trial("mean", 7, 4, box_s=3, light_sites=3, has_teams=True)])
+def lose_the_large_sites(stage: Stage, has_teams: bool) -> None:
+    stage.begin(3, [Trial("mean", 7, 4, box_s=3, light_sites=3, has_teams=has_teams)])
     for away in ([3, 4], [3, 4, 5]):
         stage.kill_sites(*away)
         time.sleep(15)
@@ -199,6 +197,18 @@ def heavy_sites(stage: Stage) -> None:
         for _ in range(3):
             stage.expect_progress("after the large sites have returned")
         expect_return(stage, 6, "beside the other large sites")
+
+
+@episode
+def heavy_sites(stage: Stage) -> None:
+    """Three sites have three records each. The four large ones leave until two are left, and then one."""
+    lose_the_large_sites(stage, has_teams=True)
+
+
+@episode
+def heavy_changing_sites(stage: Stage) -> None:
+    """The same in a study that counts whoever delivers."""
+    lose_the_large_sites(stage, has_teams=False)
 
 
 @episode

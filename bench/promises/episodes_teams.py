@@ -10,6 +10,7 @@ from episodes import (
     approve,
     back_up,
     episode,
+    expect_a_named_wait,
     go_back,
     restore_backup,
     revise,
@@ -55,6 +56,7 @@ def teams_and_dropouts(stage: Stage) -> None:
     stage.begin(3, [teams(12, 6, repeats_itself=True)])
     vanish(stage, 11, after=10)
     storm(stage, 1)
+    expect_a_named_wait(stage, "adam", 11)
     stage.start_sites(11)
     abort_an_opened_round(stage, "adam", [0])
     while_the_leader_dies(stage, lambda: None, loses_disk=True)
@@ -98,7 +100,7 @@ def parked_uploads(stage: Stage) -> None:
 
 @episode
 def teams_and_a_restore(stage: Stage) -> None:
-    """Three latecomers become a team after the backup. After the restore, two of them meet a fourth."""
+    """Three latecomers become a team after the backup. After the restore, they wait for a revision."""
     stage.begin(3, [teams(10, 3, repeats_itself=True)], absent=[6, 7, 8, 9])
     back_up(stage, "backup")
     stage.start_sites(6, 7, 8)
@@ -112,6 +114,16 @@ def teams_and_a_restore(stage: Stage) -> None:
         stage.expect_progress("after the restore")
     stage.start_sites(8)
     accept_restore(stage, 8)
+    stage.expect_progress("with all four latecomers online")
+    said = stage.run("status", "--kit", "operator").decode()
+    seen = [len(stage.lines("teams_formed")), "--renew-teams" in said]
+    stage.expect("teams.wait_after_a_restore", seen, [1, True], said)
+    renewed = replace(stage.trials["adam"], edition=1)
+    stage.hold("adam", *range(10), how="unapproved")
+    revise(stage, renewed, "--renew-teams", loses_the_leader=True)
+    approve(stage, renewed, *range(10))
+    stage.until("they are counted", lambda: "s9" in stage.lines("saved")[-1]["sites"], limit_s=90)
+    stage.release("adam", *range(10), how="unapproved")
     storm(stage, 2)
 
 
@@ -146,6 +158,27 @@ def revisions(stage: Stage) -> None:
     stage.start_sites(9)
     stage.until("the newcomer is counted", lambda: "s9" in stage.lines("saved")[-1]["sites"], limit_s=90)
     stage.release("adam", *range(8), 9, how="unapproved")
+    storm(stage, 2)
+
+
+@episode
+def revision_of_weights(stage: Stage) -> None:
+    """The root lowers `max_samples`, which changes two teams of three. One site is slow to agree."""
+    trial = Trial("mean", 9, 3, box_s=20, has_teams=True)
+    stage.begin(3, [trial])
+    lowered = replace(trial, edition=1, max_samples=1000)
+    stage.hold("mean", *range(9), how="unapproved")
+    revise(stage, lowered, loses_the_leader=True)
+    approve(stage, lowered, *range(8))
+    stage.expect_progress("under the old weights")
+    stage.settle()
+    stage.cut_power(*stage.nodes)
+    approve(stage, lowered, 8)
+    stage.start(*stage.nodes)
+    stage.until("the revision takes effect", lambda: stage.lines("revised"))
+    stage.expect_progress("under the new weights")
+    stage.release("mean", *range(9), how="unapproved")
+    abort_an_opened_round(stage, "mean", [8])
     storm(stage, 2)
 
 

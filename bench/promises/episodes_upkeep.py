@@ -148,6 +148,8 @@ def deleting_after_a_loss(stage: Stage) -> None:
             stage.record.add("keep-rules", last=2, every=100, keep=1)
             stage.steer("mean", "keep", "keep-2.json", kind="deletion_allowed")
         stage.next_line("deleted")
+        # A version that is saved after the copies are gathered could be deleted before the checker has it.
+        stage.pause("mean")
     finally:
         keep_validated_models(stage)
 

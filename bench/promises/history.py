@@ -7,6 +7,7 @@ from datetime import datetime
 
 from plan import Plan
 from record import Record, Row, read_rows
+from trainings import Trainings
 from workload import REVOKED_SITE, STUDIES, Study
 
 #: A fault can still be felt for this long after it has ended, as nodes start and elect a leader.
@@ -78,9 +79,7 @@ class History:
         #: Each study's `saved` lines. These two are filled in as the log is checked.
         self.versions: dict[str, list[Row]] = {study.name: [] for study in self.plan.studies}
         self.rounds: dict[tuple[str, int], Round] = {}
-        self.tasks: Counter[tuple[str, int, int]] = Counter(
-            (task["study"], task["round"], task["site"]) for task in record.rows("tasks")
-        )
+        self.trainings = Trainings(self.lines, record)
         self.agent_faults = record.rows("agent-faults")
         # `outside.jsonl` is written by whoever adds faults of their own, such as partitions.
         self.node_faults = record.rows("faults-*") + record.rows("begun-faults-*") + record.rows("outside")
@@ -131,6 +130,13 @@ class History:
             return True
         return any(
             Span(*self.span_of(row, AFTERMATH_S), "").meets(first_s, last_s)
+            for row in self.agent_faults
+            if (row.get("study", study), row.get("site", site)) == (study, site)
+        )
+
+    def has_restarted(self, study: str, site: int, first: float, last: float) -> bool:
+        return any(
+            row["action"] != "freeze" and first < row["t1"] and row["t0"] < last
             for row in self.agent_faults
             if (row.get("study", study), row.get("site", site)) == (study, site)
         )

@@ -28,9 +28,9 @@ def training_s(study: Study, site: int, round_number: int) -> float:
 def main(site: int, record: Record) -> None:
     for task in wardround.connect(samples=samples(site)):
         study, weights = STUDIES[task.study], task.weights
-        who = {"study": study.name, "site": site, "round": task.round}
+        who = {"study": study.name, "site": site, "round": task.round, "draw": random.getrandbits(48)}
         record.add("tasks", **who, version=task.version, model=fingerprint(weights), t=time.time())
-        for name, update in study.spread(study.pattern(site, task.round)).items():
+        for name, update in study.spread(study.pattern(site, who["draw"])).items():
             weights[name] += update
         time.sleep(training_s(study, site, task.round))
         if study.name == "quick":

@@ -56,7 +56,7 @@ def judge(record: Record) -> Check:
         *(Check.check_deliveries, Check.check_teams, Check.check_backups, Check.check_costs),
         *(Check.check_numbers, Check.check_refusals, check_limits, check_proofs, check_saving),
         *(check_choices, check_noise, check_current_statuses, check_accounts, check_changes),
-        *(check_dropouts, check_terms),
+        *(check_dropouts, check_terms, Check.check_trainings),
     ]:
         try:
             rules(check)

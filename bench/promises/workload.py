@@ -1,7 +1,7 @@
 """The studies that a run trains, and the update that each site makes in each round.
 
-An update is a function of the study, the site and the round. So the checker can work out what each
-version should be without being told.
+An update is a function of the study, the site and a number that its trainer draws and records. So the
+checker can work out what each version should be.
 """
 
 import hashlib
@@ -41,8 +41,8 @@ class Study:
         bias = np.full(self.shape[1], zlib.crc32(self.name.encode()) / 2**42, np.float32)
         return {"b": bias, "w": np.zeros(self.shape, np.float32)}
 
-    def pattern(self, site: int, round_number: int) -> NDArray[np.float32]:
-        random = np.random.default_rng([zlib.crc32(self.name.encode()), site, round_number])
+    def pattern(self, site: int, draw: int) -> NDArray[np.float32]:
+        random = np.random.default_rng([zlib.crc32(self.name.encode()), site, draw])
         length = min(PERIOD, (self.shape[0] + 1) * self.shape[1])
         return random.standard_normal(length, dtype=np.float32) * np.float32(0.01)
 
