@@ -17,6 +17,8 @@ class Trainings:
         self.calls = defaultdict[tuple[str, int, int], list[Row]](list)
         #: By study, round and site, the last acceptance.
         self.accepted: dict[tuple[str, int, int], Row] = {}
+        #: By study, training and site, the first round whose seal has counted it.
+        self.first_sealed: dict[tuple[str, int, str], int] = {}
         #: By draw, when the trainer had submitted.
         self.finished: dict[int, float] = {row["draw"]: row["t"] for row in record.rows("submissions")}
         for task in record.rows("tasks"):
@@ -24,6 +26,10 @@ class Trainings:
         for line in lines:
             if line["kind"] == "invited":
                 self.number[line["study"], line["round"]] = line.get("training") or line["round"]
+            elif line["kind"] == "sealed":
+                for site in line["sites"]:
+                    key = line["study"], self.number[line["study"], line["round"]], site
+                    self.first_sealed.setdefault(key, line["round"])
             elif line["kind"] == "accepted":
                 self.accepted[line["study"], line["round"], int(line["site"][1:])] = line
 
@@ -34,6 +40,12 @@ class Trainings:
         earlier = [it for it in calls if not accepted or it["t"] < accepted["at"] / 1000]
         # A node's clock may be slightly behind.
         return earlier[-1] if earlier else next(iter(calls), None)
+
+    def bound_since(self, study: str, round_number: int, site: int) -> float | None:
+        """When the site began the update to which an earlier seal binds it. A restart after that loses it."""
+        sealed = self.first_sealed.get((study, self.number[study, round_number], f"s{site}"), round_number)
+        call = self.call(study, sealed, site) if sealed < round_number else None
+        return call["t"] if call else None
 
     def draw(self, study: str, round_number: int, site: int) -> int:
         call = self.call(study, round_number, site)
