@@ -2007,6 +2007,7 @@ These changed with [the rule that an update outlasts its round](sending-again.md
 | Tests | Change | Why it is as strict |
 |---|---|---|
 | `a_needed_site_that_reboots_before_its_upload…` | It was an expected failure that demanded no aborted round, and now counts the trainers' calls | The fix keeps the abort, and removes its cost. It demands two calls of the rebooted site and one of each other. |
+| `test_all_train_afresh_when_a_site_returns_without_its_update` | It demands one training of each healthy site, and no longer two | That is the fix. |
 | Three tests in `machine/reboots.rs`, and `a_power_cut_between_the_words_and_the_trailer…` | They expect the withdrawn site to train | They still demand that it masks and sends nothing more in that round. |
 | `closing_or_a_new_round_cancels_a_hung_trainer` | The trainer is cancelled when the version is saved, and not at the seal | That is the new rule. The limit of a second is the same. |
 | The site's tests that go on to a next round | That round begins a new training | So they play what they did before. `machine/attempts.rs` and `hostile/again.rs` play the other case. |

@@ -43,11 +43,11 @@ def test_the_same_round_goes_on_when_a_site_returns_with_its_update(scripted):
     assert trainings(scripted) == [1, 1, 1] and not scripted.audit("aborted")
 
 
-def test_all_train_afresh_when_a_site_returns_without_its_update(scripted):
+def test_only_a_site_that_returns_without_its_update_trains_again(scripted):
     lose_a_site(scripted, signal.SIGKILL)
     scripted.end("s2")
     (scripted.folder / "go").touch()
     scripted.start_agents("s2")
     assert within(60, lambda: scripted.status()["round"] == 2)
-    assert trainings(scripted) == [2, 2, 2]
+    assert trainings(scripted) == [1, 1, 2]
     assert [line["cause"] for line in scripted.audit("withdrew")] == ["update_lost"]
