@@ -1978,6 +1978,7 @@ No second reader has checked these yet.
 | The checker's `kept.outlasts_minority` | It excuses a batch that holds the mate of a site that was shut out after its acceptance, as it did one that holds the site itself. | That mate's upload cannot be counted, or taken out of its sum. The promise already says so. `outsiders --teams` showed it. |
 | `a_finished_training_is_repeated_also_when_the_retry_invites_other_sites` | Replaced by the two tests in `verdict/trainings.rs`. | They demand the same, and also count trainings that were under way. |
 | `near_misses`, `real_faults` and `soak` | They are again the files of release 0.5.0. | The simulator signs the cap, and knows `unattended`. |
+| `each_tensor_stays_accurate_through_jumps_of_scale_and_bad_trainers` | It demands that no training is repeated, where it demanded some. | A round that is repeated for its encoding now sends the same updates again. The test still demands such a round. |
 | `cold_restarts` with `--teams` | Its quorum is 3, not 9. | No safe system could reach 9 there. The run without `--teams` is unchanged. |
 
 ## The dashboard keeps to one study

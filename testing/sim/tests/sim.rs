@@ -207,7 +207,7 @@ fn each_tensor_stays_accurate_through_jumps_of_scale_and_bad_trainers() {
     let (report, audit) = pass_with_audit("values.toml");
     let count = |kind: &str| audit.iter().filter(|line| line["kind"] == kind).count();
     assert_eq!(report["sums_discarded"], count("opened") - count("saved"));
-    assert!(report["trainings_repeated"].as_u64() > Some(0));
+    assert_eq!(report["trainings_repeated"], 0);
     let repeats =
         report["versions"].as_array().unwrap().iter().filter_map(|it| it["repeated_rounds"].as_u64());
     assert_eq!(repeats.sum::<u64>(), count("recalibrated") as u64);
