@@ -33,7 +33,7 @@ Some rules had no test. Where we could state the harm of removing one, we first 
 | Failback to the first choice of node | The site stays away from its node | kept |
 | Failback is not taken for a failure | An upload leaves a healthy node | kept |
 | A connection that carries nothing for 30 s is given up | A message is never sent again (*new*) | kept |
-| A request with little at stake leaves with the poll, without a probe | A frozen node holds a message for 2.9 s, against under 1.5 s (*new*), and an upload for over 3 s | kept |
+| A request with little at stake leaves with the poll, without a probe | A frozen node holds a message for 2.9 s, against under 1.5 s (*new*), and an upload for over 3 s | kept, and [later widened](slowest-versions.md) |
 | Other requests probe their node before they leave it | Uploads leave healthy nodes | kept |
 | The probe waits for 0.5 s of quiet | A request away from the polled node is probed though it is answered promptly (*new*, written after the others had passed) | kept |
 | An upload waits as long again as it has spent | An upload that is making progress is abandoned | kept |

@@ -41,6 +41,19 @@ In that run's first two rounds, the seal came within about a second of both the 
 
 `smoke --teams` took 135 s without parking, with five aborts and 170 voided acceptances. With it, it took 31 s and had neither. The deterministic simulation's first 60 seeds with teams keep every promise, and 40 of them park an upload.
 
+### Measured again
+
+The machine was no quieter, with a load of 100 to 450 on 32 cores. So each pair ran side by side on the same four cores, with a quarter of the model and of each link. The leader is killed in the third round.
+
+| Pair | Teams, s | Teams of one, s | Ratio of the totals |
+|---|---|---|--:|
+| 1 | 91.7, 75.2, 71.9 | 91.0, 76.1, 72.1 | 1.00 |
+| 2 | 79.2, 87.4, 63.6 | 79.0, 87.5, 65.4 | 0.99 |
+| 3 | 75.8, 70.8, 65.7 | 75.4, 66.1, 78.5 | 0.96 |
+
+Eight of the nine rounds were within the goal, and one was 7% longer. No run aborted a round, or had the root sign anything. The load made every round up to half longer than its time box, which could hide a small difference. So the goal is met at this size, and not shown at the full one.
+**The price was in the records.** Teams counted 35 to 39% of them in the first version and 81 to 94% in the others, against 99% or more with teams of one.
+
 ## What remains
 
 - `LeaveOut` still voids other teams' uploads in three cases. A parked upload is lost together with its site after a mate was accepted. A site withdraws or is revoked between its team's release and its own acceptance, which a hostile site could aim for. Or a disk was too full to park.

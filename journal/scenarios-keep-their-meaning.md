@@ -32,4 +32,9 @@ Other work kept the machine's load between 130 and 200 on 32 cores throughout.
 
 So none was a fault of the nodes. Two were the price of teams, which we had not expected to be so steep in small worlds: a site that never delivers takes two others with it.
 
+We then played 28 short scenarios with `--teams`, on a build in which sites send their updates again, and 27 passed.
+
+**`two_passes` stalls with `--teams`.** Four of its 24 sites drop out of every attempt, and they break four teams in about half of them, which leaves 12 sites for a quorum of 14. The estimate that lowers a quorum takes dropouts as independent, and put that just under a half.
+Each such attempt waits 110 s, since the simulator's dropouts stay silent until it ends. We did not move the threshold to make it pass.
+
 **What remains.** A round that lacks its quorum goes on waiting for an offline site, although an approved revision that would give it the sites is ready.
