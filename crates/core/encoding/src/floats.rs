@@ -25,7 +25,7 @@ pub fn lesser(a: f64, b: f64) -> f64 {
 
 /// The integer nearest to `value`, whose magnitude is below 2^51, both as an integer and as a float.
 #[inline(always)]
-pub fn nearest(value: f64) -> (i64, f64) {
+pub(crate) fn nearest(value: f64) -> (i64, f64) {
     let shifted = value + SHIFTER;
     (shifted.to_bits().wrapping_sub(SHIFTER.to_bits()).cast_signed(), shifted - SHIFTER)
 }

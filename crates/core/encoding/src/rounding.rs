@@ -51,16 +51,22 @@ pub fn stream_of(hasher: &blake3::Hasher) -> Stream {
 #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
 pub fn round(elements: Elements, scale: f64, offsets: &[Random], integers: &mut [i64]) {
     for ((integer, &offset), (value, grain)) in integers.iter_mut().zip(offsets).zip(elements.scaled(scale)) {
-        let (high, rest) = split(value);
-        // Noise that is a whole number of units wide makes rounding to the nearest unbiased.
-        let width = greater(lesser(grain, BASE).ceil(), 1.0);
-        *integer = high.wrapping_add(nearest(rest + width * offset_of(offset)).0);
+        *integer = rounded(value, grain, offset);
     }
+}
+
+/// Rounds one value, and fills its digits below the `grain` at random.
+#[inline(always)]
+pub fn rounded(value: f64, grain: f64, offset: Random) -> i64 {
+    let (high, rest) = split(value);
+    // Noise that is a whole number of units wide makes rounding to the nearest unbiased.
+    let width = greater(lesser(grain, BASE).ceil(), 1.0);
+    high.wrapping_add(nearest(rest + width * offset_of(offset)).0)
 }
 
 /// What is added to a value before it is rounded to the nearest. It never reaches a half.
 #[inline(always)]
-pub fn offset_of(random: Random) -> f64 {
+pub(crate) fn offset_of(random: Random) -> f64 {
     centred(u32::from_le_bytes(random))
 }
 

@@ -145,10 +145,15 @@ fn split<'a, T: Float>(
 }
 
 pub(crate) trait Float: Copy + Into<f64> {
+    /// At least the relative gap between neighbouring values, once they have been scaled in float64.
+    const GRAIN: f64;
+
     fn nearest_to(value: f64) -> Self;
 }
 
 impl Float for f32 {
+    const GRAIN: f64 = f32::EPSILON as f64;
+
     #[inline(always)]
     fn nearest_to(value: f64) -> Self {
         value as f32
@@ -156,6 +161,8 @@ impl Float for f32 {
 }
 
 impl Float for f64 {
+    const GRAIN: f64 = 4.0 * f64::EPSILON;
+
     #[inline(always)]
     fn nearest_to(value: f64) -> Self {
         value

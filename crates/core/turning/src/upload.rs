@@ -4,9 +4,8 @@ use std::fmt;
 use std::ops::Range;
 
 use multiversion::multiversion;
-use wardround_encoding::floats::{greater, lesser, nearest};
 use wardround_encoding::noise::Noise;
-use wardround_encoding::rounding::{Elements, Random, offset_of, round, stream_of};
+use wardround_encoding::rounding::{Elements, Random, round, rounded, stream_of};
 use wardround_plan::Format;
 use wardround_words::Stream;
 
@@ -14,7 +13,7 @@ use crate::attempt::Attempt;
 use crate::hadamard::BLOCK;
 use crate::turned::{Float, Floats, Turned};
 
-/// A float32 has this many significant bits. In words that are no wider, the rounding hides the gaps between such floats.
+/// A float32 has this many significant bits. In words that are no wider, the rounding alone hides the gaps between such floats.
 const NARROW_BITS: usize = f32::MANTISSA_DIGITS as usize;
 
 /// One site's integers in one attempt. They may be read in any order, and from any thread.
@@ -68,12 +67,10 @@ impl Upload<'_> {
     /// # Panics
     /// If they go past the end of the upload.
     pub fn read(&self, first: u64, integers: &mut [i64]) {
-        let (mut narrow, mut room) = (Vec::new(), Vec::new());
+        let mut room = Vec::new();
         self.for_each_block(first, integers, |index, places, offsets, scale, integers| {
             if self.is_narrow() {
-                narrow.resize(integers.len(), 0);
-                self.round_narrowly(index, places, offsets, scale, &mut narrow);
-                integers.iter_mut().zip(&narrow).for_each(|(wide, &narrow)| *wide = narrow.into());
+                self.round_narrowly(index, places, offsets, scale, integers);
             } else {
                 let noise = self.noise_words.words(index, places.start, places.len(), &mut room);
                 self.round_finely(index, places, noise, offsets, scale, integers);
@@ -81,7 +78,7 @@ impl Upload<'_> {
         });
     }
 
-    /// The same integers, faster. In a narrow upload they are held within 32 bits, so that a misfit never looks small.
+    /// The same integers in 32 bits. One that does not fit keeps its word, and is at least `2^30`, so it never looks small.
     ///
     /// # Panics
     /// Also if the upload is not [narrow](Self::is_narrow).
@@ -117,18 +114,18 @@ impl Upload<'_> {
         }
     }
 
-    fn round_narrowly(
+    fn round_narrowly<I: Integer>(
         &self,
         index: usize,
         places: Range<usize>,
         offsets: &[Random],
         scale: f64,
-        to: &mut [i32],
+        to: &mut [I],
     ) {
         let piece = self.attempt.cut.pieces()[index];
         match &self.turned.tensors[piece.tensor] {
-            Floats::Single(values) => round_to_32_bits(&values[piece.first..][places], offsets, scale, to),
-            Floats::Double(values) => round_to_32_bits(&values[piece.first..][places], offsets, scale, to),
+            Floats::Single(values) => round_floats(&values[piece.first..][places], offsets, scale, to),
+            Floats::Double(values) => round_floats(&values[piece.first..][places], offsets, scale, to),
         }
     }
 
@@ -162,10 +159,31 @@ impl fmt::Debug for Upload<'_> {
     }
 }
 
+/// A plan may have units that are far too fine. The word must then still be the true integer's, with all its digits filled.
+/// If it were constant for a large site, a lying coordinator could take that site out of the sum and read the others.
 #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
-fn round_to_32_bits<T: Float>(values: &[T], offsets: &[Random], scale: f64, integers: &mut [i32]) {
-    let most = f64::from(i32::MAX);
+fn round_floats<T: Float, I: Integer>(values: &[T], offsets: &[Random], scale: f64, integers: &mut [I]) {
     for (integer, (&value, &offset)) in integers.iter_mut().zip(values.iter().zip(offsets)) {
-        *integer = nearest(greater(lesser(value.into() * scale + offset_of(offset), most), -most)).0 as i32;
+        let value = value.into() * scale;
+        *integer = I::holding(rounded(value, T::GRAIN * value.abs(), offset));
+    }
+}
+
+trait Integer {
+    fn holding(integer: i64) -> Self;
+}
+
+impl Integer for i64 {
+    #[inline(always)]
+    fn holding(integer: i64) -> Self {
+        integer
+    }
+}
+
+impl Integer for i32 {
+    #[inline(always)]
+    fn holding(integer: i64) -> Self {
+        let low = integer as i32;
+        if i64::from(low) == integer { low } else { low & ((1 << NARROW_BITS) - 1) | 1 << 30 }
     }
 }

@@ -5,6 +5,7 @@ mod hostile;
 mod optimizers;
 mod plans;
 mod precision;
+mod proven;
 mod rounding;
 mod study;
 mod vectors;

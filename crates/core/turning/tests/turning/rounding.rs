@@ -62,11 +62,35 @@ fn every_read_of_an_attempt_gives_the_same_integers() {
 }
 
 #[test]
-fn a_value_that_does_not_fit_is_held_at_the_end_of_32_bits() {
+fn a_value_that_does_not_fit_never_looks_small_and_keeps_its_word() {
     let study = Study::new(terms([2048], 0.001));
-    let training = Training::of(&study, 0, [(vec![[vec![0.7], vec![0.0; 2047]].concat()], 1)]);
-    let attempt = study.attempt(&shown(1e-12, 0), &training);
-    assert!(training.words(&attempt).iter().all(|it| it.abs() == i64::from(i32::MAX)));
+    let training = Training::of(&study, 0, [(vec![normal(&mut rng(0), 2048, 1e-3)], 1)]);
+    let attempt = study.attempt(&shown(1e-9, 0), &training);
+    let (upload, mut narrow) = (training.sites[0].0.upload(&attempt, 1.0, 1), [0; 2048]);
+    upload.read_narrow(0, &mut narrow);
+    let integers = all(&upload, &attempt);
+    assert!(integers.iter().any(|it| it.abs() > 1 << 32) && integers.iter().any(|it| it.abs() < 1 << 28));
+    for (narrow, integer) in narrow.into_iter().map(i64::from).zip(integers) {
+        assert!(
+            narrow == integer
+                || (narrow - integer) % (1 << 24) == 0 && narrow.abs().min(integer.abs()) > 1 << 24
+        );
+    }
+}
+
+#[test]
+fn a_unit_that_is_far_too_fine_does_not_take_the_largest_site_out_of_the_words() {
+    // A lying coordinator chooses the plan. If the large site's words were constant, the sum would show the others.
+    let study = Study::new(terms([1 << 14], 0.001));
+    let training = Training::of(&study, 0, [(vec![normal(&mut rng(0), 1 << 14, 0.1)], 1)]);
+    for level in [1e-7, 1e-10, 1e-13, 1e-30] {
+        // With this bound the finest unit is a power of two, so the gaps between floats are whole words.
+        let bound = wardround_encoding::LARGEST_NORM / 2f64.powi(54);
+        let attempt = Attempt::new(&study.cut, &shown(level, 0), training.weights(), bound);
+        let mut counts = [0; 16];
+        training.words(&attempt).into_iter().for_each(|word| counts[word as usize % 16] += 1);
+        assert!(counts.iter().all(|count| (900..1150).contains(count)), "{level}: {counts:?}");
+    }
 }
 
 #[test]
