@@ -45,8 +45,10 @@ pub struct Planner {
     pub(crate) forecast: Option<Levels>,
     /// The part of the extra bits that the optimizer needs.
     pub(crate) optimizer_bits: u8,
-    /// A bit for each of the last eight versions, which is set if there was no forecast, or it missed or would have.
+    /// A bit for each of the last eight versions, which is set if the forecast missed it or would have.
     misses: u8,
+    /// The last version had a forecast, which suited it or would have.
+    has_suited: bool,
     since_saving: Found,
     /// The index of the next hold among the [`HOLDS`].
     needs: u8,
@@ -67,7 +69,7 @@ enum Found {
 impl Planner {
     /// The plan of the next attempt, if so many with the same training have been sealed.
     pub fn plan(&self, sealed: u32) -> Plan {
-        let is_trusted = self.misses & 1 == 0 && self.misses.count_ones() < TOO_MANY_MISSES;
+        let is_trusted = self.has_suited && self.misses.count_ones() < TOO_MANY_MISSES;
         match (&self.since_saving, &self.forecast) {
             _ if sealed >= ATTEMPTS - 1 || self.wide_versions_left > 0 => Plan::Wide,
             (Found::FailedCheck, _) => Plan::Wide,
@@ -107,6 +109,7 @@ impl Planner {
             (self.needs, self.narrow_versions) = (self.needs + 1, 0);
         }
         self.misses = self.misses << 1 | u8::from(has_missed);
+        self.has_suited = self.forecast.is_some() && !has_missed;
         (self.forecast, self.since_saving) = (Some(levels), Found::Nothing);
     }
 }

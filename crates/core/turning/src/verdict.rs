@@ -143,7 +143,7 @@ impl Opening<'_> {
     fn misses_forecast(&self) -> bool {
         let Attempt { cut, cohort, bound, .. } = *self.attempt;
         let plan = self.planner.forecast.clone().map(Plan::Forecast);
-        plan.is_none_or(|plan| !self.fits(&Attempt::new(cut, &plan, cohort, bound)))
+        plan.is_some_and(|plan| !self.fits(&Attempt::new(cut, &plan, cohort, bound)))
     }
 
     /// A bound on the norm of the rounding errors in a tensor's mean.

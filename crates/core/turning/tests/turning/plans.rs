@@ -8,7 +8,7 @@ use crate::study::{Study, Training, terms};
 
 fn settled(precision: f64) -> Study {
     let mut study = Study::new(terms([1 << 15], precision));
-    (0..9).for_each(|seed| _ = study.save(&ten_sites(&study, 100 + seed, 1e-3)));
+    (0..2).for_each(|seed| _ = study.save(&ten_sites(&study, 100 + seed, 1e-3)));
     study
 }
 

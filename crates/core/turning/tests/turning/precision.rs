@@ -167,7 +167,7 @@ fn clearing_rows_of_any_size_stays_within_the_bound_on_the_error() {
 #[test]
 fn a_tensor_may_stop_moving_and_start_again() {
     let mut study = Study::new(terms([4096, 4096], 0.001));
-    (0..9).for_each(|seed| _ = study.save(&ten_sites(&study, 100 + seed, 1e-3)));
+    (0..2).for_each(|seed| _ = study.save(&ten_sites(&study, 100 + seed, 1e-3)));
     let mut rng = rng(4);
     let training =
         Training::of(&study, 1, (0..10).map(|_| (vec![normal(&mut rng, 4096, 1e-3), vec![0.0; 4096]], 1)));
