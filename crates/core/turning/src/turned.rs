@@ -32,6 +32,8 @@ pub struct Turned {
     /// For each tensor of the model. One without pieces has no values.
     pub(crate) tensors: Vec<Floats>,
     squares: Vec<f64>,
+    /// For each piece, whether any of its values is not zero.
+    pub(crate) has_moved: Vec<bool>,
 }
 
 /// Where one piece is read and written.
@@ -95,7 +97,8 @@ impl Turned {
 
         let mut squares = vec![0.0; tensors.len()];
         cut.tensors().for_each(|(tensor, own)| squares[tensor] = of_pieces[own].iter().sum());
-        Self { rotation: rotation.clone(), hasher, tensors, squares }
+        let has_moved = of_pieces.iter().map(|&squares| squares > 0.0).collect();
+        Self { rotation: rotation.clone(), hasher, tensors, squares, has_moved }
     }
 
     /// The sum of the squares of a tensor's values as they are kept, or 0 if it has no pieces. These are the values that are

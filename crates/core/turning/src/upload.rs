@@ -49,10 +49,15 @@ impl Upload<'_> {
             let places = self.turned.rotation.places(index, piece);
             let noise_at = |&place: &usize| self.noise_words.words(index, place, 1, &mut room)[0];
             let noise = Vec::from_iter(places.iter().map(noise_at));
-            let offsets = self.rounding_words.words(index, piece.len, places.len(), &mut room);
-            let (start, scale) = (samples.len(), self.multiplier / self.attempt.sample_unit(index));
-            samples.resize(start + places.len(), 0);
-            self.round_finely(index, places.into_iter(), &noise, offsets, scale, &mut samples[start..]);
+            let random = self.rounding_words.words(index, piece.len, 2 * places.len(), &mut room);
+            let (offsets, coins) = random.split_at(places.len());
+            let (mut own, scale) = (vec![0; places.len()], self.multiplier / self.attempt.sample_unit(index));
+            self.round_finely(index, places.into_iter(), &noise, offsets, scale, &mut own);
+            // Samples of zero say that a piece needs no words. But one that moved can be zero in every sampled place.
+            let mark = i64::from(self.turned.has_moved[index] & (self.multiplier > 0.0));
+            samples.extend(
+                own.iter().zip(coins).map(|(sample, coin)| sample + mark * i64::from(coin[0] & 2) - mark),
+            );
         }
         samples
     }

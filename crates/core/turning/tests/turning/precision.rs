@@ -224,11 +224,30 @@ fn float64_keeps_digits_that_float32_would_lose() {
 
 #[test]
 fn a_step_that_is_too_small_for_the_finest_unit_is_named() {
-    let (mut study, mut rng) = (Study::new(terms([4096, 4096], 0.001)), rng(7));
-    let mut update = || vec![normal(&mut rng, 4096, 1e-3), normal(&mut rng, 4096, 1e-15)];
-    let training = Training::of(&study, 0, (0..3).map(|_| (update(), 1)));
-    let saved = study.save(&training);
-    assert_eq!((saved.ends(), saved.accepted.unresolved), (vec![End::Misfit, End::Saved], vec![1]));
+    for size in [1e-15, 1e-35] {
+        let (mut study, mut rng) = (Study::new(terms([4096, 4096], 0.001)), rng(7));
+        let mut update = || vec![normal(&mut rng, 4096, 1e-3), normal(&mut rng, 4096, size)];
+        let training = Training::of(&study, 0, (0..3).map(|_| (update(), 1)));
+        let saved = study.save(&training);
+        assert_eq!((saved.ends(), saved.accepted.unresolved), (vec![End::Misfit, End::Saved], vec![1]));
+    }
+}
+
+#[test]
+fn a_piece_whose_sampled_values_are_all_zero_is_not_taken_for_idle() {
+    // Values beyond the limit are held at it, and so lose their noise. Eight equal ones can turn into seven eighths zeros.
+    let mut update = vec![0.0; 2048];
+    update[..8].fill(1.00005);
+    let mut hidden = 0;
+    for seed in 0..4000 {
+        let mut study = Study::new(terms([2048], 0.001));
+        let training = Training::of(&study, seed, [(vec![update.clone()], 1)]);
+        if training.samples(&study.attempt(&Plan::Samples, &training)).iter().all(|it| it.abs() <= 1) {
+            assert!(training.worst_error(&study.save(&training).mean) <= 0.001);
+            hidden += 1;
+        }
+    }
+    assert!(hidden > 0);
 }
 
 #[test]
