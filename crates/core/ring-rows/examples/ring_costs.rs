@@ -7,8 +7,12 @@
 //! other prover, so that the peak memory, less 4 bytes for each value, is that of ring rows.
 
 use std::collections::BTreeMap;
+use std::hint::black_box;
 use std::time::Duration;
 
+use fearless_simd::prelude::*;
+use fearless_simd::{Level, dispatch};
+use fearless_simd_macros::simd;
 use rand::RngExt;
 use wardround_proofs::{self as proofs, Engine, Limits, Row, Run, Seeds, Stopped};
 use wardround_ring_rows::{Instructions, Layout, Piece, Prover, Statement, Total, Upload, verify_batch};
@@ -101,6 +105,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             total.check_with(instructions, 0..layout.bands(), &narrow, &opened, rng)
         })?;
 
+        times.of("floor: 100 multiplications a value", |_| multiply(&name, 100 * layout.values()));
+
         if !is_alone {
             let proven = times.of("other rows: site", |_| {
                 proofs::Prover::prepare_with(engine, &other, rng).prove(&opened[0], class, &all, rng)
@@ -141,6 +147,25 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .filter_map(|line| line.strip_prefix("VmHWM:"))
         .for_each(|peak| println!("peak memory {}", peak.trim()));
     Ok(())
+}
+
+/// Does nothing but so many multiplications and additions of floats, to show how fast the processor is right now.
+fn multiply(instructions: &str, count: u64) {
+    #[simd]
+    fn in_registers<S: Simd>(simd: S, count: u64) {
+        let (mut sums, half) = black_box(([S::f64s::splat(simd, 1.0); 12], S::f64s::splat(simd, 0.5)));
+        for _ in 0..count / (12 * S::f64s::LEN as u64) {
+            for sum in &mut sums {
+                *sum = sum.mul_add(half, half);
+            }
+        }
+        black_box(sums);
+    }
+    #[cfg(target_arch = "x86_64")]
+    if let Some(simd) = Level::new().as_avx2().filter(|_| instructions == "avx2") {
+        return in_registers(simd, count);
+    }
+    dispatch!(if instructions == "avx512" { Level::new() } else { Level::baseline() }, simd => in_registers(simd, count));
 }
 
 /// Cuts a tensor into falling powers of two.

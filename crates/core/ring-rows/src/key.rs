@@ -1,7 +1,10 @@
 //! The key of the rows' hash, and the bounds that set its width.
 
-use wardround_proofs::parts::Label;
+use std::ops::Range;
 
+use wardround_proofs::parts::{Label, Scalar};
+
+use crate::combine::Factors;
 use crate::layout::{DEGREE, Layout, STEPS};
 
 /// A sum of independent terms is beyond this many standard deviations with a chance below 2^-161.
@@ -25,18 +28,38 @@ impl Key {
 
     /// The coefficients of `A_j`, the lowest first.
     pub fn block(&self, block: usize) -> Vec<i128> {
-        let each = self.bits.div_ceil(8) as usize;
-        let mut bytes = vec![0; DEGREE * each + size_of::<i128>()];
-        let mut stream = blake3::Hasher::new_keyed(&self.seed).finalize_xof();
-        stream.set_position((block * DEGREE * each) as u64);
-        stream.fill(&mut bytes[..DEGREE * each]);
-        let spare = i128::BITS - self.bits;
+        self.coefficients(&self.bytes(block)).collect()
+    }
+
+    /// The value of each of these `A_j` at the point whose powers are given.
+    pub fn at(&self, blocks: Range<usize>, powers: &[Scalar]) -> Vec<Scalar> {
+        if self.bits <= i64::BITS {
+            let mut powers = Factors::new(powers);
+            blocks
+                .map(|block| powers.dot(self.coefficients(&self.bytes(block)).map(|it| it as i64)))
+                .collect()
+        } else {
+            let mut powers = Factors::new(powers);
+            blocks.map(|block| powers.dot(self.coefficients(&self.bytes(block)))).collect()
+        }
+    }
+
+    /// Zeros follow, so that each coefficient can be read as a whole integer.
+    fn bytes(&self, block: usize) -> Vec<u8> {
+        let len = DEGREE * self.bits.div_ceil(8) as usize;
+        let (mut bytes, mut stream) =
+            (vec![0; len + size_of::<i128>()], blake3::Hasher::new_keyed(&self.seed).finalize_xof());
+        stream.set_position((block * len) as u64);
+        stream.fill(&mut bytes[..len]);
         bytes
-            .array_windows()
-            .step_by(each)
-            .take(DEGREE)
-            .map(|&bytes| i128::from_le_bytes(bytes) << spare >> spare)
-            .collect()
+    }
+
+    fn coefficients(&self, bytes: &[u8]) -> impl Iterator<Item = i128> {
+        let (each, half) = (self.bits.div_ceil(8) as usize, 1i128 << (self.bits - 1));
+        (0..DEGREE).map(move |power| {
+            let word = i128::from_le_bytes(bytes[each * power..].as_chunks().0[0]);
+            ((word ^ half) & (2 * half - 1)) - half
+        })
     }
 }
 

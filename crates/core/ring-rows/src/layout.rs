@@ -58,7 +58,7 @@ pub enum LayoutError {
     Bits,
     #[error("piece {0} must have from 1 to 2^18 values, and a weight from 1 to 2^62")]
     Piece(usize),
-    #[error("ring rows take from 1 to 2^32 values in up to 2^19 tiles; put pieces of equal weight together")]
+    #[error("ring rows take from 1 to 2^32 values in up to 256 bands; put pieces of equal weight together")]
     Size,
 }
 
@@ -82,7 +82,7 @@ struct Recipe {
 impl Layout {
     pub const MAX_PIECE: u32 = 1 << 18;
     pub const MAX_VALUES: u64 = 1 << 32;
-    const MAX_TILES: usize = 1 << 19;
+    const MAX_BANDS: usize = 256;
 
     /// The values are masked, sent and added modulo `2^word_bits`. A site's own must be signed integers of `value_bits`,
     /// or the sum will not open. Both must follow from public facts.
@@ -219,7 +219,7 @@ fn tiles(pieces: &[Piece], blocks: usize) -> Result<Vec<Tile>, LayoutError> {
             tiles.push(Tile { first, len, weight });
             (first, left) = (first + len as u64, left - len);
         }
-        if tiles.len() > Layout::MAX_TILES {
+        if tiles.len() > Layout::MAX_BANDS * blocks {
             return Err(LayoutError::Size);
         }
     }

@@ -12,6 +12,7 @@ use wardround_proofs::parts::{
 };
 use zeroize::Zeroizing;
 
+use crate::combine::combined;
 use crate::layout::{COLUMNS, DEGREE};
 
 /// The left side of the equation.
@@ -137,24 +138,6 @@ pub(crate) fn verify(
     let value = forms.product(&z, &z) + linear.sum::<Scalar>();
     equations.value_opens(value, (blindings[1], Blinder::H), e.into_iter().zip(coefficients));
     Ok(())
-}
-
-/// `Σ factors[i] vectors[i]`, as long as the first vector.
-pub(crate) fn combined<T>(vectors: &[impl AsRef<[T]> + Sync], factors: &[Scalar]) -> Vec<Scalar>
-where
-    T: Copy + Default + Sync + Into<wardround_proofs::parts::Wide>,
-{
-    let ranges: Vec<_> = in_ranges(vectors[0].as_ref().len(), 8 * vectors.len(), |places| {
-        let mut entries = Vec::with_capacity(vectors.len());
-        let entry = |place: usize| {
-            entries.clear();
-            entries
-                .extend(vectors.iter().map(|vector| vector.as_ref().get(place).copied().unwrap_or_default()));
-            dot(&entries, factors)
-        };
-        Vec::from_iter(places.map(entry))
-    });
-    ranges.concat()
 }
 
 impl Forms {

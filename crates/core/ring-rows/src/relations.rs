@@ -78,9 +78,8 @@ impl Public {
         linear.extend(Vec::from_iter(on_u).chunks(DEGREE).map(Vec::from));
 
         // The mixture's hash is the mixture of the hashes.
-        let key_at_gamma: Vec<_> = in_ranges(layout.blocks(), 8 * DEGREE, |blocks| {
-            Vec::from_iter(blocks.map(|block| dot(&key.block(block), &gamma)))
-        });
+        let key_at_gamma: Vec<_> =
+            in_ranges(layout.blocks(), 8 * DEGREE, |blocks| key.at(blocks, &gamma[..DEGREE]));
         let on_blocks =
             key_at_gamma.concat().into_iter().zip(folds::factors(&self.folds[1..along], layout.blocks()));
         let mut on_p = Vec::with_capacity(self.line_tests.len());

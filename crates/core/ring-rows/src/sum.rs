@@ -7,21 +7,28 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 
+use bytemuck::Zeroable;
 use fearless_simd::{Simd, dispatch};
-use rand::{CryptoRng, RngExt};
+use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
-use wardround_proofs::parts::{
-    Blinder, Combination, Factor, Label, Point, Scalar, Wide, bases, dot, in_ranges, powers, public_sum,
-};
+use wardround_proofs::parts::{Blinder, Label, Point, Scalar, bases, dot, in_ranges, powers, public_sum};
 use wardround_proofs::{self as proofs, AddError, Seeds, Stopped};
 
-use crate::kernel::fold::bits;
+use crate::combine::combined;
+use crate::kernel::combination::{Combination, DIGIT_BITS, DIGIT_TILES, Factor};
 use crate::kernel::hash::{Hasher, Spectra};
-use crate::kernel::{Instructions, TileBuffer};
-use crate::key::{Key, bits_of};
+use crate::kernel::{Instructions, Line, TileBuffer};
+use crate::key::Key;
 use crate::layout::{DEGREE, LANES, LINES, Layout, TILE, Values};
-use crate::opening::combined;
 use crate::verifier::Verified;
+
+/// A node hashes so many blocks together, under limbs of the key that have so many bits.
+///
+/// A transform's error is below `2^-53 (256 + 2 blocks)` times the sum of the blocks' norms, each times its key's. That
+/// follows Percival (Mathematics of Computation 72, 2003), with room for our butterflies and for adding up the blocks.
+/// Here it is below 0.2, whatever the sum and the key are.
+pub(crate) const EXACT_BLOCKS: usize = 64;
+pub(crate) const EXACT_LIMB_BITS: u32 = 16;
 
 /// The sum of the counted sites' commitments to their ring rows. The rest of the uploads has [its own](proofs::Total).
 #[derive(Clone)]
@@ -118,7 +125,7 @@ impl Total {
         let blindings =
             Seeds::ring_blindings(opened, rows.clone()).filter(|_| fit).ok_or(SumError::WrongSeeds)?;
 
-        let factors = Vec::from_iter(rows.map(|_| rng.random::<u128>()));
+        let factors = Vec::from_iter(rows.map(|_| Factor::random(rng)));
         let test = Test {
             layout: &self.layout,
             key: Key::new(&self.layout, &self.context),
@@ -126,17 +133,16 @@ impl Total {
             factors: &factors,
             words,
         };
-        let hashes: Result<Vec<_>, _> = in_ranges(
-            self.layout.blocks() / LANES,
-            (4 + bands.len()) * LANES * TILE,
-            |groups| dispatch!(instructions.level, simd => test.hash(simd, LANES * groups.start..LANES * groups.end)),
+        let ranges: Result<Vec<_>, _> = in_ranges(
+            self.layout.blocks() / EXACT_BLOCKS,
+            EXACT_BLOCKS * TILE,
+            |groups| dispatch!(instructions.level, simd => test.hash(simd, groups)),
         );
-        let hashes = hashes?;
-        let hash = (0..DEGREE).map(|power| hashes.iter().map(|hash| hash[power]).sum());
+        let (ranges, factors) = (ranges?, Vec::from_iter(factors.iter().map(|factor| factor.scalar())));
+        let hash = (0..DEGREE).map(|power| ranges.iter().map(|hash| hash[power]).sum());
         let opened = public_sum(&Vec::from_iter(hash.zip(bases(DEGREE))))
             + Blinder::H.times(&dot(&factors, &blindings));
-        let committed =
-            public_sum(&Vec::from_iter(factors.iter().copied().map(Scalar::from).zip(commitments)));
+        let committed = public_sum(&Vec::from_iter(factors.iter().copied().zip(commitments)));
         if opened == committed {
             Ok(CheckedBands { total: self.digest(), bands })
         } else {
@@ -165,83 +171,42 @@ struct Test<'a> {
     key: Key,
     bands: Range<usize>,
     /// One for each of their rows.
-    factors: &'a [u128],
+    factors: &'a [Factor],
     words: &'a dyn Values,
 }
 
 impl Test<'_> {
-    /// What some blocks add to the hash of the rows' combination.
-    fn hash(&self, simd: impl Simd, blocks: Range<usize>) -> Result<Vec<Scalar>, Stopped> {
-        let sum_bits =
-            u128::BITS + bits_of(self.factors.len() as u128) + u32::from(self.layout.word_bits()) + 1;
-        let (key_limb_bits, bands_of_limbs) = exact_limbs(blocks.len(), self.key.bits, sum_bits);
-        let limb_bits = sum_bits.div_ceil(LANES as u32 * bands_of_limbs);
-        let spectra =
-            Spectra::new(simd, blocks.clone(), self.key.bits, key_limb_bits, |block| self.key.block(block));
-        let mut hashers = Vec::from_iter((0..bands_of_limbs).map(|_| Hasher::new(simd, &spectra)));
-
-        // Raising each limb by half its range makes the whole number positive, so that its bits are the limbs.
-        let (worths, half) =
-            (powers(Scalar::from(1u32 << limb_bits), LANES * hashers.len()), 1 << (limb_bits - 1));
-        let raise = Scalar::from(half as u32) * worths.iter().sum::<Scalar>();
-        let mut tile = TileBuffer::new();
-        for block in blocks {
-            let raised = Vec::from_iter(
-                self.combination(block, &mut tile)?.into_iter().map(|sum| sum.scalar() + raise),
-            );
-            for (index, hasher) in hashers.iter_mut().enumerate() {
-                for (place, sum) in raised.iter().enumerate() {
-                    for (lane, limb) in tile.0[place / (DEGREE / LINES)].0[place % (DEGREE / LINES) * LANES..]
-                        [..LANES]
-                        .iter_mut()
-                        .enumerate()
-                    {
-                        *limb = bits(sum, (LANES * index + lane) * limb_bits as usize, limb_bits) - half;
-                    }
-                }
-                hasher.add(simd, block, &tile.0);
-            }
-        }
-        let hashes = Vec::from_iter(hashers.iter_mut().flat_map(|hasher| hasher.take(simd)));
-        Ok(combined(&Vec::from_iter(hashes.chunks(DEGREE)), &worths))
-    }
-
-    /// The sum of one block of each row under its factor, in the order of a tile.
-    fn combination(&self, block: usize, tile: &mut TileBuffer) -> Result<Vec<Wide>, Stopped> {
-        let (mut sum, mut rows) = (Combination::new(DEGREE), vec![0; TILE]);
-        let spare = 32 - self.layout.word_bits();
-        for (band, factors) in self.bands.clone().zip(self.factors.chunks(LANES)) {
-            let place = &self.layout.tiles(band)[block];
-            if place.len > 0 {
-                tile.read(self.words, place)?;
-                for (index, words) in tile.0.iter().flat_map(|line| line.0.as_chunks::<LANES>().0).enumerate()
+    /// What some groups of blocks add to the hash of the rows' combination.
+    fn hash(&self, simd: impl Simd, groups: Range<usize>) -> Result<Vec<Scalar>, Stopped> {
+        let (mut sum, mut buffer, mut digits) =
+            (Combination::new(), TileBuffer::new(), vec![Line::zeroed(); DIGIT_TILES * LINES]);
+        let mut hashes = vec![0; DIGIT_TILES * TILE];
+        for blocks in groups.map(|group| EXACT_BLOCKS * group..EXACT_BLOCKS * (group + 1)) {
+            let spectra = Spectra::new(simd, blocks.clone(), self.key.bits, EXACT_LIMB_BITS, |block| {
+                self.key.block(block)
+            });
+            let mut hashers = [(); DIGIT_TILES].map(|()| Hasher::new(simd, &spectra));
+            for block in blocks {
+                let tiles = self.bands.clone().map(|band| &self.layout.tiles(band)[block]);
+                for (tile, factors) in tiles.zip(self.factors.chunks(LANES)).filter(|(tile, _)| tile.len > 0)
                 {
-                    (0..LANES).for_each(|lane| {
-                        rows[lane * DEGREE + index] = i64::from(words[lane] << spare >> spare)
-                    });
+                    buffer.read(self.words, tile)?;
+                    sum.add(simd, &buffer.0, self.layout.word_bits(), factors);
                 }
-                sum.add(&rows, &Factor::all(factors));
+                sum.take(simd, &mut digits);
+                hashers
+                    .iter_mut()
+                    .zip(digits.chunks(LINES))
+                    .for_each(|(hasher, tile)| hasher.add(simd, block, tile));
             }
+            let more = hashers.iter_mut().flat_map(|hasher| hasher.take(simd));
+            hashes.iter_mut().zip(more).for_each(|(sum, more): (&mut i128, _)| *sum += more);
         }
-        Ok(sum.take())
+        Ok(combined(
+            &Vec::from_iter(hashes.chunks(DEGREE)),
+            &powers(Scalar::from(1u32 << DIGIT_BITS), DIGIT_TILES * LANES),
+        ))
     }
-}
-
-/// The bits of the key's limbs, and how many bands of limbs the row needs, so that a hash of so many blocks is exact.
-///
-/// A transform's error is below `2^-53 (256 + 2 blocks)` times the sum of the blocks' norms, each times its key's. That
-/// follows Percival (Mathematics of Computation 72, 2003), with room for our butterflies and for adding up the blocks.
-pub(crate) fn exact_limbs(blocks: usize, key_bits: u32, row_bits: u32) -> (u32, u32) {
-    let both = 53 - bits_of((blocks * DEGREE * (256 + 2 * blocks)) as u128);
-    let choices = (1..=8).filter_map(|bands: u32| {
-        let row_limb_bits = row_bits.div_ceil(LANES as u32 * bands);
-        Some((both.checked_sub(row_limb_bits).filter(|&bits| bits > 1)?, bands))
-    });
-    // A band's transform takes 15 multiplications for each value, and each limb of the key takes 2 and its own transform.
-    let cost = |&(key_limb_bits, bands): &(u32, u32)| {
-        bands * 15 + key_bits.div_ceil(key_limb_bits) * (2 * bands + 6)
-    };
-    choices.min_by_key(cost).expect("a layout has at most 2,048 blocks")
 }
 
 impl CheckedBands {

@@ -16,10 +16,21 @@ pub struct Combination(Vec<[i128; 3]>);
 impl Factor {
     /// For each word of `selections`, the sum of the `words` at which its bits are set.
     pub fn selected(selections: &[u128], words: &[u128]) -> Vec<Self> {
-        let words = Self::all(words);
-        let add =
-            |sum: Self, index: usize| Self(std::array::from_fn(|part| sum.0[part] + words[index].0[part]));
-        selections.iter().map(|&bits| ones(bits).fold(Self::default(), add)).collect()
+        let add = |a: Self, b: &Self| Self(std::array::from_fn(|part| a.0[part] + b.0[part]));
+        // Each four words have a table of their 16 sums.
+        let table = |four: &[Self]| {
+            let sum = |bits: usize| {
+                ones(bits as u128).filter_map(|index| four.get(index)).fold(Self::default(), add)
+            };
+            std::array::from_fn::<_, 16, _>(sum)
+        };
+        let tables = Vec::from_iter(Self::all(words).chunks(4).map(table));
+        let sum = |&bits: &u128| {
+            let entries =
+                tables.iter().enumerate().map(|(index, table)| &table[(bits >> (4 * index)) as usize % 16]);
+            entries.fold(Self::default(), add)
+        };
+        selections.iter().map(sum).collect()
     }
 
     pub fn all(words: &[u128]) -> Vec<Self> {

@@ -1,7 +1,5 @@
 //! Sums of products of scalars. The library reduces after every operation, and these reduce once, at the end.
 
-use std::sync::LazyLock;
-
 use crate::group::Scalar;
 
 /// An integer below 2^253 that stands for a scalar, in limbs of 64 bits. It need not be reduced.
@@ -29,17 +27,25 @@ impl Wide {
     /// `Σ limbs[i] 2^(23 i)`, for limbs of at most 2^51.
     #[inline]
     pub fn from_limbs(limbs: [i64; 11]) -> Self {
-        /// The group's order, less 2^252.
-        const EXCESS: [i128; 2] = [0x5812631a5cf5d3ed, 0x14def9dea2f79cd6];
         let mut sums = [0i128; 4];
         for (index, limb) in limbs.into_iter().enumerate() {
             sums[23 * index / 64] += i128::from(limb) << (23 * index % 64);
         }
+        Self::from_sums(sums)
+    }
+
+    /// `Σ sums[i] 2^(64 i)`. The last sum is below 2^126.5, and the others are below 2^120.
+    #[inline(always)]
+    fn from_sums(mut sums: [i128; 4]) -> Self {
+        /// The group's order, less 2^252.
+        const EXCESS: [i128; 2] = [0x5812631a5cf5d3ed, 0x14def9dea2f79cd6];
         // Taking off one order less than the nearest multiple leaves about 2^252.
-        let orders = ((sums[3] + (1 << 59)) >> 60) as i64 - 1;
-        sums[0] -= i128::from(orders) * EXCESS[0];
-        sums[1] -= i128::from(orders) * EXCESS[1];
-        sums[3] -= i128::from(orders) << 60;
+        let orders = ((sums[3] + (1 << 59)) >> 60) - 1;
+        let (low, high) = (i128::from(orders as u64), i128::from((orders >> 64) as i64));
+        sums[0] -= low * EXCESS[0];
+        sums[1] -= low * EXCESS[1] + high * EXCESS[0];
+        sums[2] -= high * EXCESS[1];
+        sums[3] -= orders << 60;
         let mut carry = 0;
         Self(sums.map(|sum| {
             carry = (carry >> 64) + sum;
@@ -66,10 +72,10 @@ impl From<i128> for Wide {
     }
 }
 
-impl From<i64> for Wide {
+impl From<u64> for Wide {
     #[inline]
-    fn from(integer: i64) -> Self {
-        i128::from(integer).into()
+    fn from(word: u64) -> Self {
+        Self([word, 0, 0, 0])
     }
 }
 
@@ -82,14 +88,11 @@ impl From<u128> for Wide {
 
 /// The inner product, as far as both go.
 pub fn dot(left: &[impl Copy + Into<Wide>], right: &[impl Copy + Into<Wide>]) -> Scalar {
-    static TWO_TO_512: LazyLock<Scalar> =
-        LazyLock::new(|| Scalar::from_bytes_mod_order_wide(&[0xff; 64]) + Scalar::ONE);
     let mut sum = Products::default();
     for (&left, &right) in left.iter().zip(right) {
         sum.add(left.into().0, right.into().0);
     }
-    let (low, high) = sum.carried();
-    low + Scalar::from(high) * *TWO_TO_512
+    sum.reduced().scalar()
 }
 
 /// `Σ factors[a] rows[a]`.
@@ -99,8 +102,7 @@ pub fn fold<T: Copy + Into<Wide>>(rows: &[impl AsRef<[T]>], factors: &[u128]) ->
         for (row, &factor) in rows.iter().zip(factors) {
             sum.add(row.as_ref()[column].into().0, [factor as u64, (factor >> 64) as u64]);
         }
-        // Each product is below 2^381, so nothing is carried past 2^512.
-        Wide::from(sum.carried().0)
+        sum.reduced()
     };
     (0..rows[0].as_ref().len()).map(column).collect()
 }
@@ -125,15 +127,33 @@ impl Products {
         }
     }
 
-    /// The low 512 bits as a scalar, and the rest.
+    /// The whole sum, which is below 2^576.
     #[inline(always)]
-    fn carried(&self) -> (Scalar, u128) {
-        let (mut bytes, mut carry) = ([0; 64], 0);
-        for (k, limb) in bytes.as_chunks_mut().0.iter_mut().enumerate() {
+    fn reduced(&self) -> Wide {
+        /// `2^256`, `2^320` and so on, modulo the group's order.
+        const WORTHS: [[u64; 4]; 5] = [
+            [0xd6ec31748d98951d, 0xc6ef5bf4737dcf70, 0xfffffffffffffffe, 0x0fffffffffffffff],
+            [0x5812631a5cf5d3ed, 0x93b8c838d39a5e06, 0xb2106215d086329a, 0x0ffffffffffffffe],
+            [0x39822129a02a6271, 0xb64a7f435e4fdd95, 0x7ed9ce5a30a2c131, 0x02106215d086329a],
+            [0x79daf520a00acb65, 0xe24babbe38d1d7a9, 0xb399411b7c309a3d, 0x0ed9ce5a30a2c131],
+            [0xa40611e3449c0f01, 0xd00e1ba768859347, 0xceec73d217f5be65, 0x0399411b7c309a3d],
+        ];
+        let (mut limbs, mut carry) = ([0; 9], 0);
+        for (k, limb) in limbs[..8].iter_mut().enumerate() {
             let (sum, overflowed) = self.sums[k].overflowing_add(carry);
-            *limb = (sum as u64).to_le_bytes();
+            *limb = sum as u64;
             carry = sum >> 64 | u128::from(self.overflows[k] + u64::from(overflowed)) << 64;
         }
-        (Scalar::from_bytes_mod_order_wide(&bytes), carry)
+        limbs[8] = carry as u64;
+        let mut sums: [i128; 4] = std::array::from_fn(|k| limbs[k].into());
+        for (&limb, worth) in limbs[4..].iter().zip(WORTHS) {
+            let products = worth.map(|part| u128::from(limb) * u128::from(part));
+            for k in 0..3 {
+                sums[k] += i128::from(products[k] as u64);
+                sums[k + 1] += (products[k] >> 64).cast_signed();
+            }
+            sums[3] += products[3].cast_signed();
+        }
+        Wide::from_sums(sums)
     }
 }

@@ -17,26 +17,23 @@ pub(crate) const LIMB_BITS: usize = 23;
 /// The limbs of a tile's fold, which has up to 157 signed bits.
 pub(crate) const LIMBS: usize = 7;
 /// The limbs of the factors that are multiplied together. They hold a challenge, or half a scalar.
-const TOGETHER: usize = 6;
+pub(super) const TOGETHER: usize = 6;
 
 /// A factor for each line.
 pub(crate) struct Factors([Vec<[f64; TOGETHER]>; 2]);
 
-type Sums = [[i64; COLUMNS]; TOGETHER];
+pub(super) type Sums = [[i64; COLUMNS]; TOGETHER];
 
 impl Factors {
     pub fn new(factors: &[Scalar]) -> Self {
-        let limbs = |factor: &Scalar, first: usize| {
-            from_fn(|limb| bits(factor, LIMB_BITS * (first + limb), LIMB_BITS as u32).into())
+        let limb = |factor: &Scalar, index: usize| {
+            let bytes =
+                from_fn(|byte| factor.as_bytes().get(LIMB_BITS * index / 8 + byte).copied().unwrap_or(0));
+            f64::from(u32::from_le_bytes(bytes) >> (LIMB_BITS * index % 8) & ((1 << LIMB_BITS) - 1))
         };
+        let limbs = |factor: &Scalar, first: usize| from_fn(|index| limb(factor, first + index));
         Self([0, TOGETHER].map(|first| factors.iter().map(|factor| limbs(factor, first)).collect()))
     }
-}
-
-/// So many bits of a scalar, which are at most 24, from bit `first` on.
-pub(crate) fn bits(scalar: &Scalar, first: usize, count: u32) -> i32 {
-    let bytes = from_fn(|byte| scalar.as_bytes().get(first / 8 + byte).copied().unwrap_or(0));
-    i32::from_le_bytes(bytes) >> (first % 8) & ((1 << count) - 1)
 }
 
 /// Folds a tile under factors of 128 bits, into [`LIMBS`] lines.
@@ -63,8 +60,9 @@ pub(crate) fn fold_to_scalars<S: Simd>(simd: S, lines: &[Line], factors: &Factor
     (0..COLUMNS).map(|column| Wide::from_limbs(from_fn(|limb| limbs[limb][column]))).collect()
 }
 
+/// Adds each limb's sum of up to 32 lines of values, or 64 lines of limbs, to its totals.
 #[simd]
-fn add_up<S: Simd>(simd: S, lines: &[Line], factors: &[[f64; TOGETHER]], totals: &mut Sums) {
+pub(super) fn add_up<S: Simd>(simd: S, lines: &[Line], factors: &[[f64; TOGETHER]], totals: &mut Sums) {
     let width = S::f64s::LEN;
     for first in (0..COLUMNS / (2 * width)).map(|pair| 2 * width * pair) {
         let mut sums = [[S::f64s::splat(simd, ORIGIN); 2]; TOGETHER];
@@ -75,8 +73,9 @@ fn add_up<S: Simd>(simd: S, lines: &[Line], factors: &[[f64; TOGETHER]], totals:
             }
         }
         for (totals, sums) in totals.iter_mut().zip(sums) {
-            from_origin::<S>(sums[0]).store_slice(&mut totals[first..][..width]);
-            from_origin::<S>(sums[1]).store_slice(&mut totals[first + width..][..width]);
+            for (totals, sum) in totals[first..][..2 * width].chunks_exact_mut(width).zip(sums) {
+                (S::i64s::from_slice(simd, totals) + from_origin::<S>(sum)).store_slice(totals);
+            }
         }
     }
 }

@@ -8,6 +8,7 @@
     reason = "loops of a constant length unroll, so that arrays stay in registers"
 )]
 
+pub(crate) mod combination;
 pub(crate) mod fold;
 pub(crate) mod hash;
 pub(crate) mod mixture;

@@ -13,11 +13,12 @@ use wardround_proofs::{Engine, Row, Stopped};
 use super::offsets::Offsets;
 use super::passes::{Hashed, Matrix, Projected};
 use super::quotient::quotient;
+use crate::combine::combined;
 use crate::folds::{ARITY, Cells, PAIRS, later_folds};
 use crate::kernel::hash::Spectra;
 use crate::key::{Key, SQUARES_FACTOR, mixture_bits, mixture_limit};
 use crate::layout::{COLUMNS, DEGREE, LANES, LINES, Layout, STEPS, TILES_IN_VECTOR};
-use crate::opening::{Mask, Secret, combined};
+use crate::opening::{Mask, Secret};
 use crate::relations::Public;
 
 /// The randomness of one proof, with its commitments.

@@ -12,10 +12,11 @@ use wardround_proofs::{self as proofs, Engine, Proven, Row, Seeds};
 
 use super::round::{CONTEXT, rng, seeds, upload};
 use crate::Statement;
+use crate::combine::combined;
 use crate::folds::{ARITY, Cells, later_folds};
 use crate::key::{Key, SQUARES_FACTOR, mixture_limit};
 use crate::layout::{COLUMNS, DEGREE, LANES, LINES, Layout, STEPS, TILES_IN_VECTOR};
-use crate::opening::{Mask, Secret, combined};
+use crate::opening::{Mask, Secret};
 use crate::relations::Public;
 use crate::verifier::share_digest;
 

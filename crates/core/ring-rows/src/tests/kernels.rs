@@ -5,13 +5,14 @@ use rand::RngExt;
 use wardround_proofs::parts::{Scalar, TESTS, Wide, dot, powers};
 
 use super::round::*;
+use crate::kernel::combination::{Combination, DIGIT_BITS, DIGIT_TILES, Factor};
 use crate::kernel::fold::{Factors, LIMB_BITS, LIMBS, fold_to_limbs, fold_to_scalars};
 use crate::kernel::hash::{Hasher, Spectra};
 use crate::kernel::products::Products;
 use crate::kernel::projection::{Choices, Projection};
 use crate::kernel::{Instructions, Line};
 use crate::layout::{COLUMNS, DEGREE, LANES, LINES};
-use crate::sum::exact_limbs;
+use crate::sum::{EXACT_BLOCKS, EXACT_LIMB_BITS};
 
 const LEAST: i32 = -1 << 23;
 
@@ -73,7 +74,7 @@ fn a_projection_is_exact_over_many_tiles() {
 fn folds_are_exact_under_the_largest_factors() {
     fn check(simd: impl Simd) {
         let column = |lines: &[Line], column: usize| {
-            Vec::from_iter(lines.iter().map(|line| i64::from(line.0[column])))
+            Vec::from_iter(lines.iter().map(|line| i128::from(line.0[column])))
         };
         let worths = powers(Scalar::from(1u32 << LIMB_BITS), LIMBS);
         for (tile, e) in tiles().into_iter().zip([u128::MAX, u128::MAX, rng(1).random()]) {
@@ -97,19 +98,41 @@ fn folds_are_exact_under_the_largest_factors() {
 #[test]
 fn a_nodes_hash_is_exact_even_if_row_and_key_line_up() {
     fn check(simd: impl Simd) {
-        for blocks in [8, 320] {
-            let (key_bits, bands) = exact_limbs(blocks, 56, 160);
-            let (key, value) = (-1 << (key_bits - 1), -1 << (160u32.div_ceil(8 * bands) - 1));
-            let spectra = Spectra::new(simd, 0..blocks, key_bits, key_bits, |_| vec![key; DEGREE]);
-            let (mut hasher, tile) = (Hasher::new(simd, &spectra), vec![Line([value; COLUMNS]); LINES]);
-            (0..blocks).for_each(|block| hasher.add(simd, block, &tile));
-            let coefficient =
-                |power: i128| (2 * power + 2 - DEGREE as i128) * blocks as i128 * key * i128::from(value);
+        let (key, value) = (-1 << (EXACT_LIMB_BITS - 1), -1 << (DIGIT_BITS - 1));
+        let spectra =
+            Spectra::new(simd, 0..EXACT_BLOCKS, EXACT_LIMB_BITS, EXACT_LIMB_BITS, |_| vec![key; DEGREE]);
+        let (mut hasher, tile) = (Hasher::new(simd, &spectra), vec![Line([value; COLUMNS]); LINES]);
+        (0..EXACT_BLOCKS).for_each(|block| hasher.add(simd, block, &tile));
+        let coefficient =
+            |power: i128| (2 * power + 2 - DEGREE as i128) * EXACT_BLOCKS as i128 * key * i128::from(value);
+        assert!(
+            hasher
+                .take(simd)
+                .into_iter()
+                .eq((0..DEGREE as i128).map(coefficient).cycle().take(LANES * DEGREE))
+        );
+    }
+    with_all_instructions!(check);
+}
+
+#[test]
+fn a_nodes_combination_is_exact_for_the_most_rows() {
+    fn check(simd: impl Simd) {
+        let factors = Vec::from_iter((0..LANES as u64).map(|seed| Factor::random(&mut rng(seed))));
+        let scalars = Vec::from_iter(factors.iter().map(|factor| Scalar::from(255u8) * factor.scalar()));
+        let (mut sum, worths) =
+            (Combination::new(), powers(Scalar::from(1u32 << DIGIT_BITS), DIGIT_TILES * LANES));
+        for tile in tiles() {
+            let mut digits = [&tile[..]; DIGIT_TILES].concat();
+            (0..255).for_each(|_| sum.add(simd, &tile, 24, &factors));
+            sum.take(simd, &mut digits);
+            let rows = |tiles: &[Line], at: usize| {
+                let rows =
+                    tiles.chunks(LINES).flat_map(|tile| bytemuck::cast_slice::<_, [i32; LANES]>(tile)[at]);
+                Vec::from_iter(rows.map(i128::from))
+            };
             assert!(
-                hasher
-                    .take(simd)
-                    .into_iter()
-                    .eq((0..DEGREE as i128).map(coefficient).cycle().take(LANES * DEGREE))
+                (0..DEGREE).all(|at| dot(&rows(&digits, at), &worths) == dot(&rows(&tile, at), &scalars))
             );
         }
     }

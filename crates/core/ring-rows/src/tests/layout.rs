@@ -5,7 +5,6 @@ use rand::RngExt;
 use super::round::*;
 use crate::key::{bits_of, hash_bits, key_bits, mixture_bits, mixture_limit, provers_limb_bits};
 use crate::layout::{DEGREE, TILE};
-use crate::sum::exact_limbs;
 use crate::*;
 
 fn of_size(bits: u32, value_bits: u8) -> Layout {
@@ -57,7 +56,7 @@ fn a_layout_beyond_the_limits_is_refused() {
         .map(|(word, value)| Layout::new(&short_pieces(1), word, value).err());
     assert_eq!(bits, [Some(LayoutError::Bits); 4]);
     let too_many = vec![Piece { values: Layout::MAX_PIECE, weight: 1 }; (1 << 14) + 1];
-    let scattered = Vec::from_iter((0..1 << 20).map(|index| Piece { values: 1, weight: 1 + index % 2 }));
+    let scattered = Vec::from_iter((0..256 * 64 + 1).map(|index| Piece { values: 1, weight: 1 + index % 2 }));
     assert_eq!(
         [&[][..], &too_many, &scattered].map(|pieces| Layout::new(pieces, 8, 8).err()),
         [Some(LayoutError::Size); 3]
@@ -93,7 +92,6 @@ fn at_every_size_the_key_resists_2_to_the_128_steps_and_all_numbers_fit() {
         );
         // The quotient's limbs are no larger than values.
         assert!(mixture_bits(&layout).div_ceil(4) <= layout.value_bits().into());
-        assert!(exact_limbs(layout.blocks(), key_bits(&layout), 128 + 16 + 25).0 > 1);
         assert!(public(&layout, 1).proof_bytes() < 1 << 20);
     }
 }
