@@ -12,10 +12,13 @@ const PANEL: usize = 4;
 /// The products that a float can add up exactly.
 const TERMS: usize = 32;
 
+/// The spare vector keeps the same term of all lines out of one set of the cache.
+type Panel<S> = [[<S as Simd>::f64s; TERMS + 1]; PANEL];
+
 pub(crate) struct Products<S: Simd> {
     lines: usize,
     /// Some columns of each panel, as floats.
-    panels: Vec<[[S::f64s; PANEL]; TERMS]>,
+    panels: Vec<Panel<S>>,
     /// For each pair of panels, the sums since the last carry.
     sums: Vec<[[S::i64s; PANEL]; PANEL]>,
     additions: usize,
@@ -32,7 +35,7 @@ impl<S: Simd> Products<S> {
         let panels = lines / PANEL;
         Self {
             lines,
-            panels: vec![[[S::f64s::splat(simd, 0.0); PANEL]; TERMS]; panels],
+            panels: vec![[[S::f64s::splat(simd, 0.0); TERMS + 1]; PANEL]; panels],
             sums: vec![[[S::i64s::splat(simd, 0); PANEL]; PANEL]; panels * (panels + 1) / 2],
             additions: 0,
             carried: vec![0; lines * lines],
@@ -43,11 +46,10 @@ impl<S: Simd> Products<S> {
     pub fn add(&mut self, simd: S, lines: &[Line]) {
         let width = S::f64s::LEN;
         for first in (0..COLUMNS).step_by(TERMS * width) {
-            for (panel, lines) in self.panels.iter_mut().zip(lines.as_chunks::<PANEL>().0) {
-                for (term, vectors) in panel.iter_mut().enumerate() {
-                    for (vector, line) in vectors.iter_mut().zip(lines) {
-                        *vector = floats(simd, &line.0[first..][..TERMS * width][term * width..]);
-                    }
+            for (vectors, line) in self.panels.as_flattened_mut().iter_mut().zip(lines) {
+                let integers = &line.0[first..][..TERMS * width];
+                for term in 0..TERMS {
+                    vectors[term] = floats(simd, &integers[term * width..]);
                 }
             }
             let mut sums = self.sums.iter_mut();
@@ -99,16 +101,16 @@ impl<S: Simd> Products<S> {
 #[inline(always)]
 fn multiply<S: Simd, const WIDTH: usize>(
     simd: S,
-    a: &[[S::f64s; PANEL]; TERMS],
-    b: &[[S::f64s; PANEL]; TERMS],
+    a: &Panel<S>,
+    b: &Panel<S>,
     first: usize,
     totals: &mut [[S::i64s; PANEL]; PANEL],
 ) {
     let mut sums = [[S::f64s::splat(simd, ORIGIN); WIDTH]; PANEL];
-    for (a, b) in a.iter().zip(b) {
+    for term in 0..TERMS {
         for (sums, a) in sums.iter_mut().zip(a) {
             for (sum, b) in sums.iter_mut().zip(&b[first..]) {
-                *sum = a.mul_add(*b, *sum);
+                *sum = a[term].mul_add(b[term], *sum);
             }
         }
     }
