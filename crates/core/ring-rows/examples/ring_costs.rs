@@ -4,7 +4,7 @@
 //!
 //! The upload has 40 weights, a thousandth of its values in 64-bit words, and a size report. Its values are as large as a
 //! turned update's among ten sites. They are read from memory, and the sum is that of one site. `alone` leaves out the
-//! other prover, so that the peak memory, less 4 bytes for each value, is that of ring rows.
+//! other prover, so that the peak memory, less 4 bytes for each stored value, is that of ring rows.
 
 use std::collections::BTreeMap;
 use std::hint::black_box;
@@ -15,10 +15,14 @@ use fearless_simd::{Level, dispatch};
 use fearless_simd_macros::simd;
 use rand::RngExt;
 use wardround_proofs::{self as proofs, Engine, Limits, Row, Run, Seeds, Stopped};
-use wardround_ring_rows::{Instructions, Layout, Piece, Prover, Statement, Total, Upload, verify_batch};
+use wardround_ring_rows::{
+    Instructions, Layout, Piece, Prover, Statement, Total, Upload, Values, verify_batch,
+};
 
 const WEIGHTS: usize = 40;
 const CLASSES: usize = 96;
+/// Later values repeat the first, which no cache holds.
+const MOST_STORED: u64 = 1 << 27;
 
 /// For each step, the processor's milliseconds in each run.
 #[derive(Default)]
@@ -48,7 +52,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         value_bits,
     )?;
     let largest = 1 << (word_bits - 5);
-    let narrow = Vec::from_iter((0..layout.values()).map(|_| rng.random_range(-largest..largest)));
+    let stored = Vec::from_iter(
+        (0..layout.values().min(MOST_STORED + (1 << 16))).map(|_| rng.random_range(-largest..largest)),
+    );
+    let narrow = |first: u64, values: &mut [i32]| stored.read(first % MOST_STORED, values);
     let wide = Vec::from_iter((0..count / 1000).map(|_| i64::from(rng.random::<i32>())));
 
     // A site's bound is four times a usual norm.
@@ -70,7 +77,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let other = proofs::Statement::new(&proofs::Layout::new(&[runs], CLASSES)?, limits)?;
     let all = |row: &Row, values: &mut [i64]| {
         match (row.first_value as usize).checked_sub(wide.len()) {
-            Some(first) => values.iter_mut().zip(&narrow[first..]).for_each(|(to, &from)| *to = from.into()),
+            Some(first) => values
+                .iter_mut()
+                .zip(&stored[first % MOST_STORED as usize..])
+                .for_each(|(to, &from)| *to = from.into()),
             None => values.copy_from_slice(&wide[row.first_value as usize..][..row.len]),
         }
         Ok::<_, Stopped>(())

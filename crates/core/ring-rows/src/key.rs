@@ -78,9 +78,11 @@ pub(crate) fn hash_bits(layout: &Layout) -> u32 {
     signed_bits(most_row_squares(layout).div_ceil(12)) + key_bits(layout)
 }
 
-/// The widest limbs of the key for which a prover's transforms round to the right integers, except by negligible chance.
+/// The widest limbs of the key under which a prover's rounding errors have a standard deviation of at most 1/64. An error
+/// of a half would make its proof fail. They grow with the row's norm, and with the root of the number of blocks that are
+/// added up. The transforms themselves count as 84 blocks.
 pub(crate) fn provers_limb_bits(layout: &Layout) -> u32 {
-    47 - bits_of(most_row_squares(layout)).div_ceil(2)
+    (100 - bits_of(most_row_squares(layout) * (layout.blocks() as u128 + 84))) / 2
 }
 
 /// A false proof or sum needs two rows with one hash, whose difference has a squared norm of at most 2^20 times the

@@ -35,13 +35,23 @@ pub(super) static ROOTS: LazyLock<AllRoots> = LazyLock::new(|| {
         angles[split] = (angles[split / 2] + (split % 2) as f64) / 2.0;
     }
     let below = |first: usize| -> Roots {
-        from_fn(|index| {
-            let angle = PI * angles[((first - 1) << index.max(1).ilog2()) + index];
-            [angle.cos(), angle.sin()]
-        })
+        from_fn(|index| root(angles[((first - 1) << index.max(1).ilog2()) + index]))
     };
     AllRoots { outer: below(1), inner: from_fn(|point| below(POINTS + point)) }
 });
+
+/// The number at an angle of up to one half turn. Small angles are rounded least, so the others are mirrored to those.
+fn root(half_turns: f64) -> Number {
+    if half_turns > 0.5 {
+        let [re, im] = root(1.0 - half_turns);
+        [-re, im]
+    } else if half_turns > 0.25 {
+        let [re, im] = root(0.5 - half_turns);
+        [im, re]
+    } else {
+        [(PI * half_turns).cos(), (PI * half_turns).sin()]
+    }
+}
 
 /// A complex number in each lane.
 #[derive(Clone, Copy)]

@@ -4,6 +4,7 @@ use fearless_simd::{Simd, dispatch};
 use rand::RngExt;
 use wardround_proofs::parts::{Scalar, TESTS, Wide, dot, powers};
 
+use super::layout::of_size;
 use super::round::*;
 use crate::kernel::combination::{Combination, DIGIT_BITS, DIGIT_TILES, Factor};
 use crate::kernel::fold::{Factors, LIMB_BITS, LIMBS, fold_to_limbs, fold_to_scalars};
@@ -11,6 +12,7 @@ use crate::kernel::hash::{Hasher, Spectra};
 use crate::kernel::products::Products;
 use crate::kernel::projection::{Choices, Projection};
 use crate::kernel::{Instructions, Line};
+use crate::key::{Key, provers_limb_bits};
 use crate::layout::{COLUMNS, DEGREE, LANES, LINES};
 use crate::sum::{EXACT_BLOCKS, EXACT_LIMB_BITS};
 
@@ -135,6 +137,34 @@ fn a_nodes_combination_is_exact_for_the_most_rows() {
                 (0..DEGREE).all(|at| dot(&rows(&digits, at), &worths) == dot(&rows(&tile, at), &scalars))
             );
         }
+    }
+    with_all_instructions!(check);
+}
+
+#[test]
+fn a_provers_rounding_errors_are_as_small_as_its_limbs_count_on() {
+    // Under limbs that are 16 times too large, the errors' deviation may be a quarter. Then 4.6% of them reach a half.
+    fn wrong_share(simd: impl Simd, size_bits: u32) -> f64 {
+        let layout = of_size(size_bits, 24);
+        let (mut key, blocks) = (Key::new(&layout, &CONTEXT), 0..layout.blocks());
+        key.bits = provers_limb_bits(&layout) + 4;
+        let mut rng = rng(1);
+        let line = |_| Line(std::array::from_fn(|_| if rng.random() { LEAST } else { -LEAST - 1 }));
+        let tile = Vec::from_iter((0..LINES).map(line));
+        let [rounded, exact] = [key.bits, key.bits / 2 + 1].map(|limb_bits| {
+            let spectra = Spectra::new(simd, blocks.clone(), key.bits, limb_bits, |block| key.block(block));
+            let mut hasher = Hasher::new(simd, &spectra);
+            blocks.clone().for_each(|block| hasher.add(simd, block, &tile));
+            hasher.take(simd)
+        });
+        rounded.iter().zip(&exact).filter(|(a, b)| a != b).count() as f64 / exact.len() as f64
+    }
+    fn check(simd: impl Simd) {
+        let shares = [20, 24, 27, 30].map(|size_bits| wrong_share(simd, size_bits));
+        assert!(
+            shares.iter().all(|&share| share < 0.046) && shares.iter().any(|&share| share > 0.0),
+            "{shares:?}"
+        );
     }
     with_all_instructions!(check);
 }

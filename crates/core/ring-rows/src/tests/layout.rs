@@ -7,7 +7,7 @@ use crate::key::{bits_of, hash_bits, key_bits, mixture_bits, mixture_limit, prov
 use crate::layout::{DEGREE, TILE};
 use crate::*;
 
-fn of_size(bits: u32, value_bits: u8) -> Layout {
+pub fn of_size(bits: u32, value_bits: u8) -> Layout {
     let piece = Piece { values: Layout::MAX_PIECE.min(1 << bits.min(18)), weight: 1 };
     Layout::new(&vec![piece; 1 << bits.saturating_sub(18)], value_bits, value_bits).unwrap()
 }
@@ -84,7 +84,7 @@ fn at_every_size_the_key_resists_2_to_the_128_steps_and_all_numbers_fit() {
             0.292 * block_size(key_bits(&layout), norm_bits) >= 128.0
                 && f64::from(key_bits(&layout)) > norm_bits
         );
-        assert!(hash_bits(&layout) < 120 && mixture_bits(&layout) <= 38 && provers_limb_bits(&layout) >= 12);
+        assert!(hash_bits(&layout) < 120 && mixture_bits(&layout) <= 38 && provers_limb_bits(&layout) >= 10);
         // The quotient is the difference of two sums of independent terms.
         let of_mixture = key_bits(&layout) + bits_of(mixture_limit(&layout)).div_ceil(2) + 3;
         assert!(
