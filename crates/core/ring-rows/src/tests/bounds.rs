@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use wardround_proofs::{self as proofs, FalseProof, Limits, MAX_LIMIT, ProveError, Run, Seeds, Stopped};
 
 use super::round::*;
-use crate::key::Key;
+use crate::key::{Key, provers_limb_bits};
 use crate::layout::{DEGREE, LANES, LINES, STEPS, TILE};
 use crate::*;
 
@@ -98,15 +98,16 @@ fn long_rows_give_the_same_proof_whether_or_not_the_first_fold_is_kept() {
     assert!(all == some);
 }
 
-/// Every row is the key's mirror image, so that all products of the hash's lowest coefficient have one sign.
+/// Every row mirrors the key's lowest limb, so that all its products in the hash's lowest coefficient have one sign.
 fn lined_up_with(key: &Key, layout: &Layout) -> Vec<i32> {
     let largest = (1 << (layout.value_bits() - 1)) - 1;
+    let limb_bits = key.bits.div_ceil(key.bits.div_ceil(provers_limb_bits(layout)));
     let tile = |block: usize| {
         let key = key.block(block);
         (0..TILE).map(move |place| {
             let power = place / LANES % STEPS * LINES + place / LANES / STEPS;
             let coefficient = if power == 0 { key[0] } else { -key[DEGREE - power] };
-            largest * coefficient.signum() as i32
+            largest * (coefficient << (i128::BITS - limb_bits)).signum() as i32
         })
     };
     (0..layout.blocks()).flat_map(tile).collect()
