@@ -53,6 +53,11 @@ def _check_attempts(lines: list[Row], found: Findings) -> None:
             since = [line]
             continue
         since += [line] if since else []
+        if line.get("reason") == "site_returned":
+            # Only a site's first restart in a training may cost a round, and the site must have said so.
+            restarted = {it["site"] for it in since if it.get("cause") == "update_lost"}
+            returns = sum(it.get("reason") == "site_returned" for it in since)
+            found.require("kept.no_abort", returns <= len(restarted), line["seq"], "site_returned")
 
 
 def _has_cause(since: list[Row]) -> bool:
