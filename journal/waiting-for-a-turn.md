@@ -14,7 +14,9 @@ Only the chosen design was built.
 
 A site reports `queued` in its polls. The leader moves that site's deadline by the wait, up to twice the boxes of its other running studies. The limit of ten boxes stays, and a site that keeps missing versions gets the wait only after 1, 2, 4 and so on misses.
 
-**What it costs.** A study is as slow as the queue at its busiest hospital, unless its `inclusion` is 0. A site that is in several studies can feign that queue. A site in one study gains nothing.
+**What it costs.** A study is as slow as the queue at its busiest hospital, unless its `inclusion` is 0. A site that is in several studies can feign that queue. A site in one study gains nothing, unless another is open to it and waits for sites.
+
+A second reading found that the limit on repeated misses does not bind a liar. One that delivers at the last moment misses nothing, so it holds every round, whatever its weight. With boxes of 600 s, that is 1,812 s beside one other study and 6,000 s beside five, against 612 s. A box of up to two ninths of the other's is stretched tenfold. The manual now says so. This is by reading and the ledger's test, and no liar was played.
 
 **What is left.** A wait of more than nine boxes still misses a round that has its quorum. A new leader does not know of a wait that has ended. A new study's trainer needs a turn to declare its samples, and the first round may start without it.
 
