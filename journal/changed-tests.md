@@ -1777,7 +1777,7 @@ These have had no second reader yet. All but the last three rows are in the suit
 | `test_clipping_a_repeat_and_wider_uploads_show_everywhere…` | Its one repeat now has the cause `outlier`, where the sum used to wrap. |
 | The independent check's `find_bound` | It demands 4 classes where it demanded 11. |
 
-Later, `every_saved_step_is_accurate…` got the default back. Each of its 48 cases keeps its checks for a lenient study, and is also played under the default, with the same accuracy. There a site may be clipped only if its true norm is over four times the rest's, and a version may have one more repeat, only to tighten the bound. This has had no second reader.
+Later, `every_saved_step_is_accurate…` got the default back. Each of its 48 cases keeps its checks for a lenient study, and is also played under the default, with the same accuracy. There a site may be clipped only if its true norm is over four times the rest's, and a version may have one more repeat, only to tighten the bound.
 
 `test_a_forced_start_does_not_bring_back_a_rule_that_the_root_has_ended` keeps its case and has two more. The seeded operator of the ledger has two more acts, a new history and a backup's report, which shifts its draws.
 
@@ -1948,16 +1948,12 @@ It read only the names in the ledger's `choosing.rs`, `test_votes.py` and `test_
 
 ## A client's state, and guessed statistics
 
-These have had no second reader yet.
-
 - `test_a_script_that_is_launched_once_goes_on_with_its_schedule_after_a_restart` was an expected failure that demanded the rates 4, 2 and 1 from a script's own variable. That script is now refused, which `test_client_state.py` demands. It demands those rates from a script that is declared restartable.
 - `test_a_round_that_keeps_failing_or_has_other_settings_is_trained_again` now passes `--restartable`. Without it, training again was a wrong result, and two new tests demand the old answer or a refusal.
 - `under_an_optimizer_only_the_declaration_makes_a_numbered_tensor_a_statistic` expected a declared buffer to be taken for a variance by its place. It now expects a possible variance, and a variance once it is named.
 - `test_a_flower_clients_numbered_variances_are_the_plain_mean` and `a_numbered_counter_of_batches_needs_a_limit_before_the_study_is_signed` add the line `running_variances` that signing now asks for. Their checks are the same.
 
 ## Lost teams, and two tests that were looser
-
-No second reader has checked these yet.
 
 | Tests | Change | Why it is as strict |
 |---|---|---|
@@ -1971,8 +1967,6 @@ No second reader has checked these yet.
 
 ## The simulator's root, and trainings under way
 
-No second reader has checked these yet.
-
 | Test | Change | Why |
 |---|---|---|
 | The checker's `kept.outlasts_minority` | It excuses a batch that holds the mate of a site that was shut out after its acceptance, as it did one that holds the site itself. | That mate's upload cannot be counted, or taken out of its sum. The promise already says so. `outsiders --teams` showed it. |
@@ -1984,7 +1978,7 @@ No second reader has checked these yet.
 ## The dashboard keeps to one study
 
 `test_it_lists_several_studies_and_shows_the_one_that_is_chosen` opened the page while a series ran, and expected it to move to the stalled study by itself once the runs had ended. That move was a bug, and the page now keeps to the study that it first shows.
-The test now follows that study's link, checks its name, and goes on with the same assertions. No second reader has checked this yet.
+The test now follows that study's link, checks its name, and goes on with the same assertions.
 
 ## The note on a training that was cut short
 
@@ -1992,18 +1986,18 @@ The test now follows that study's link, checks its name, and goes on with the sa
 |---|---|---|
 | `test_cut_short.py` | Its tests of which trainers the package notes are deleted, with three expected failures. One expected failure shows the leak itself, on real processes. | Only the gate read the note, and [scaling by it lost](cut-short.md). |
 | `test_trials_leave_a_running_studys_control_alone_and_a_site_that_lacks_it_says_so` | It looks for the site's request that all begin afresh, where it looked for that note. | The same |
-## The guides with signed code
 
-No second reader has checked this yet.
+## The guides with signed code
 
 `test_the_guides_lead_from_an_empty_folder_to_a_finished_study` follows the rewritten guides. The hospitals get records and a digest, where they got the trainer and the charter's file. Their agents now run with `--all`, so the test demands that they outlast the study, where it demanded that they exit with 0. `Alliance.finish` still demands that of an agent for one study.
 
 ## Proposals of 128 commands
 
-`commands_that_are_proposed_together_are_applied_in_a_row` now proposes up to 128 commands at once, and demands the refusal at 129, where it was 65. [The limit was raised](quick-hundred.md), and its other assertions are the same. No second reader has checked this yet.
+`commands_that_are_proposed_together_are_applied_in_a_row` now proposes up to 128 commands at once, and demands the refusal at 129, where it was 65. [The limit was raised](quick-hundred.md), and its other assertions are the same.
+
 ## Sending an update again
 
-These changed with [the rule that an update outlasts its round](sending-again.md). No second reader has checked them yet, but for the solver's.
+These changed with [the rule that an update outlasts its round](sending-again.md).
 
 | Tests | Change | Why it is as strict |
 |---|---|---|
@@ -2015,6 +2009,29 @@ These changed with [the rule that an update outlasts its round](sending-again.md
 | The tests in `inquest/wraps.rs` | An amendment has all sites train again after the wrap | They need the spikes to be gone from the retry. A new test sends the spiked updates again. |
 | `a_study_that_needs_every_site_goes_on_with_one_that_lost_its_state` | Two rounds are lost, and not one | **It is looser by one abort,** in which the site says that it lacks its update. It now also demands that nobody trains in that round. |
 | The test of binding | Its trainer is steered by what a task holds, and no longer by the whole invitation | An attempt's round, quorum and teams reach no trainer, and its deadline only as the time left. A new test demands that of the round. |
-| `an_aborted_sum_is_not_opened_again_once_a_record_has_been_replaced` | Its sum is lost to `--validate` | It is still an expected failure. Other retries no longer have the bug. |
+| `an_aborted_sum_is_not_opened_again_once_a_record_has_been_replaced` | Its sum is lost to `--validate` | It is still an expected failure. Retries with the same updates no longer have the bug. |
 | The solver's histories | Sites restart, which changes the draws | Seed 56 then showed a fault of the observer, which was mended by itself. |
 | The deterministic simulation's mean and sums | They go by the training's number | A new promise demands that no agent trains twice without a reason. |
+
+## The second reading of the tests from sending again to signed code
+
+A model that wrote none of them read every change to an existing test, scenario, checker and solver in the sections from [a client's state](#a-clients-state-and-guessed-statistics) on, and those that no section records. It ran only the episode `back-into-the-round`. It read few of the new test files.
+No test got a longer limit of time, a skip or fewer seeds, and no released sample changed.
+
+| Tests | As strict? |
+|---|---|
+| The independent check's `kept.no_abort` (not recorded above) | **It was looser without need, and is mended.** One restart excused any number of aborts as `site_returned` on that version. Each now needs a further site that has withdrawn as `update_lost`. |
+| Its `kept.trained_once` (not recorded above) | Yes. `again.only_a_restarted_site_trains` replaces it, and also covers aborted rounds. A site that a seal has counted and that then restarts is no longer owed a place, as the design says. |
+| Its other rules, and its episodes (not recorded above) | Yes, or stricter: each call has its own update, an ordered stop excuses only its own round, and a pair with an exposed site is solved for. `deleting_after_a_loss` now pauses after its last deletion. |
+| The solver's verdict | **No, for an open bug.** It skips all checks of a site that only a lost study counted and whose mate is exposed. A strict expected failure has that case. Its record of first mates is also looser, but still demands three. The new draws add acts and remove an exception. |
+| `a_study_that_needs_every_site_goes_on_with_one_that_lost_its_state` | **No, by one abort,** which the design of attempts costs. It now counts the trainings too. |
+| The test of binding | **No, as attempts need.** The round, quorum, teams and deadline may now differ without steering its trainer, and two more fields count as harmless. |
+| `inquest/wraps.rs`, and the site's tests that go on to a next round | Yes for what they checked, but they now force a new training, which is no longer the usual retry. Only one test sends wrapped updates again, and it has no absent or lying party. |
+| `an_aborted_sum_is_not_opened_again…` | Narrower, as the bug is. It remains whenever all sites train again, as after the restart of a site that a seal has counted. |
+| The simulator's root | **Looser, since only the root may now set the cap.** Every scenario without `unattended` gets its revisions. A cap that the weights do not call for is still a violation. With `--teams` a quorum may be lowered further, which the report notes. |
+| The checker's `kept.outlasts_minority`, and the simulator's blame for a lost training | Each has a new excuse, for the mate of a site that was shut out or struck. Teams need both. Trainings under way now count as lost, which is stricter. |
+| The simulator's strikes at sites that have uploaded (not recorded above) | They may now pick a site whose upload is parked, which changes only scenarios with teams. |
+| `test_cut_short.py` | Its deleted tests were of a note that nothing read. The leak now has a test on real processes. |
+| `each_tensor_stays_accurate…`, `test_required_sites.py` and the other tests that count trainings | Yes. They demand the exact new counts. |
+| The restores that need a revision, the hung trainer, the reboots, the adapters and variances, the guides, the dashboard, 128 proposals, SCAFFOLD and the ResNet's six sites | Yes. Their faults and checks are the same, under the new rules. |
+| The encoder's `many_sites.rs`, `liveness.rs` and the migration's opened sum | Yes, and they close three gaps that the last reading found. The old seeds keep their draws. |
