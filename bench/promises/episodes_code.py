@@ -6,7 +6,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from episodes import accept_restore, approve, back_up, episode, restore_backup, revise, storm
-from episodes_teams import revise_and_approve, teams
+from episodes_teams import lose_a_revision, teams
 from record import now
 from stage import GaveUp, Stage
 from trials import PATIENT
@@ -65,7 +65,7 @@ def code_and_lost_disks(stage: Stage) -> None:
 
 @episode
 def code_and_a_restore(stage: Stage) -> None:
-    """One team fetches the code from a restored cluster. Code that the backup lacks is given again."""
+    """One team fetches the code from a restored cluster."""
     trial = teams(6, 3, has_code=True)
     stage.begin(3, [trial])
     stage.hold("adam", *range(6), how="unapproved")
@@ -80,15 +80,13 @@ def code_and_a_restore(stage: Stage) -> None:
     fetch_and_approve(stage, 1, 3, 4, 5)
     until_counted(stage, 5)
     stage.release("adam", *range(6), how="unapproved")
-    revise_and_approve(stage, replace(trial, edition=2), [0, 1, 2], [3, 4, 5])
-
-    def repeat_the_revision() -> None:
-        accept_restore(stage, *range(6))
-        stage.operate("study", "revise", "adam.json", logs={"kind": "revision_proposed"})
-
-    restore_backup(stage, [], repeat_the_revision)
-    stage.expect_progress("after the second restore")
     storm(stage, 1)
+
+
+@episode
+def code_lost_in_a_restore(stage: Stage) -> None:
+    """The backup is older than the code that the hospitals run."""
+    lose_a_revision(stage, teams(6, 3, has_code=True))
 
 
 @episode
@@ -102,14 +100,18 @@ def changed_code(stage: Stage) -> None:
         archives = [it for it in Path(f"s{site}/signed-code").iterdir() if it.is_file()]
         [file] = unpacked if is_unpacked else archives
         signed = file.read_bytes()
+        stage.record.add("stops", site=site, cause="not what the charter names", t0=now(), t1=now() + 120)
         stage.kill_sites(*[site] * (not is_unpacked))
         file.write_bytes(signed.replace(b"EDITION = 0", b"EDITION = 7"))
         stage.start_sites(*[site] * (not is_unpacked))
         stage.steer("adam", "resume", kind="resumed")
         storm(stage, 1)
+        expect_cause(stage, site, "changed_code")
+        # The agent may have stopped. It unpacks the files anew when it starts.
+        stage.kill_sites(site)
         if not is_unpacked:
-            expect_cause(stage, site, "changed_code")
             file.write_bytes(signed)
+        stage.start_sites(site)
         until_counted(stage, site)
         stage.release("adam", site, how="changed")
         expect_cause(stage, site, None)

@@ -182,10 +182,7 @@ def revision_of_weights(stage: Stage) -> None:
     storm(stage, 2)
 
 
-@episode
-def revision_and_a_restore(stage: Stage) -> None:
-    """The cluster is restored from a backup that is older than a revision."""
-    trial = teams(6, 3)
+def lose_a_revision(stage: Stage, trial: Trial) -> None:
     stage.begin(3, [trial])
     back_up(stage, "backup")
     revise_and_approve(stage, replace(trial, edition=1), [0, 1, 2], [3, 4, 5])
@@ -197,6 +194,12 @@ def revision_and_a_restore(stage: Stage) -> None:
     restore_backup(stage, [], repeat_the_revision)
     stage.expect_progress("after the restore")
     storm(stage, 1)
+
+
+@episode
+def revision_and_a_restore(stage: Stage) -> None:
+    """The cluster is restored from a backup that is older than a revision."""
+    lose_a_revision(stage, teams(6, 3))
 
 
 @episode
