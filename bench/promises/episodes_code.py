@@ -6,6 +6,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from episodes import accept_restore, approve, back_up, episode, restore_backup, revise, storm
+from episodes_again import restart
 from episodes_teams import lose_a_revision, teams
 from record import now
 from stage import GaveUp, Stage
@@ -89,33 +90,46 @@ def code_lost_in_a_restore(stage: Stage) -> None:
     lose_a_revision(stage, teams(6, 3, has_code=True))
 
 
+def change_a_file(stage: Stage, site: int, folder: str, pattern: str, added: str = "") -> None:
+    """Changes the file that has the edition, or adds one beside it. The hospital then mends that."""
+    stage.pause("adam")
+    stage.hold("adam", site, how="changed")
+    stage.record.add("stops", site=site, cause="not what the charter names", t0=now(), t1=now() + 120)
+    [file] = [it for it in Path(folder).rglob(pattern) if it.is_file() and b"EDITION = 0" in it.read_bytes()]
+    signed, is_archive = file.read_bytes(), pattern == "*"
+    file.with_name(added or file.name).write_bytes(signed.replace(b"EDITION = 0", b"EDITION = 7"))
+    if is_archive:
+        restart(stage, site)
+    stage.steer("adam", "resume", kind="resumed")
+    stage.expect_progress("without that hospital")
+    expect_cause(stage, site, "changed_code")
+    stage.kill(*stage.nodes)
+    stage.start(*stage.nodes)
+    stage.expect_progress("after all nodes have restarted")
+    expect_cause(stage, site, "changed_code")
+    # The agent unpacks the files anew when it starts.
+    if is_archive:
+        file.write_bytes(signed)
+    restart(stage, site)
+    until_counted(stage, site)
+    stage.release("adam", site, how="changed")
+    expect_cause(stage, site, None)
+
+
 @episode
 def changed_code(stage: Stage) -> None:
-    """One hospital's unpacked files change, and then another's archive. Both are shown, and later mended."""
+    """One hospital's unpacked file changes, and then another's archive. Then a trainer keeps failing."""
     stage.begin(3, [teams(6, 3, has_code=True)])
-    for site, is_unpacked in [(5, True), (0, False)]:
-        stage.pause("adam")
-        stage.hold("adam", site, how="changed")
-        unpacked = [it for top in (f"s{site}", f"state-adam-{site}") for it in Path(top).rglob("edition.py")]
-        archives = [it for it in Path(f"s{site}/signed-code").iterdir() if it.is_file()]
-        [file] = unpacked if is_unpacked else archives
-        signed = file.read_bytes()
-        stage.record.add("stops", site=site, cause="not what the charter names", t0=now(), t1=now() + 120)
-        stage.kill_sites(*[site] * (not is_unpacked))
-        file.write_bytes(signed.replace(b"EDITION = 0", b"EDITION = 7"))
-        stage.start_sites(*[site] * (not is_unpacked))
-        stage.steer("adam", "resume", kind="resumed")
-        storm(stage, 1)
-        expect_cause(stage, site, "changed_code")
-        # The agent may have stopped. It unpacks the files anew when it starts.
-        stage.kill_sites(site)
-        if not is_unpacked:
-            file.write_bytes(signed)
-        stage.start_sites(site)
-        until_counted(stage, site)
-        stage.release("adam", site, how="changed")
-        expect_cause(stage, site, None)
+    change_a_file(stage, 5, "state-adam-5", "edition.py")
+    change_a_file(stage, 0, "s0/signed-code", "*")
     stage.hold("adam", 4, how="fail")
     storm(stage, 1)
     expect_cause(stage, 4, "trainer_failed")
     stage.release("adam", 4, how="fail")
+
+
+@episode
+def added_code(stage: Stage) -> None:
+    """A file that nobody has signed appears among one hospital's unpacked ones."""
+    stage.begin(3, [teams(6, 3, has_code=True)])
+    change_a_file(stage, 5, "state-adam-5", "edition.py", added="colorsys.py")
