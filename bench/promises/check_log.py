@@ -179,6 +179,8 @@ def check_reasons(lines: list[Row], found: Findings) -> None:
             mates |= {(line["study"], name): set(team) - {name} for name in team}
         if kind in ("enrolled", "revoked"):
             (enrolled if kind == "enrolled" else revoked).add(site)
+        elif (kind, line.get("role")) == ("still_revoked", "site"):
+            revoked.add(line["name"])
         elif kind != "refused":
             rounds[place].append(line)
         elif site in enrolled:
