@@ -1,5 +1,6 @@
 """No two studies train on one model, since their steps would give the update of a site in only one."""
 
+import json
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
@@ -75,6 +76,22 @@ def test_the_sites_refuse_one_in_another_cluster(piloted):
     assert {line["cause"] for line in piloted.audit("withdrew")} == {"same_model"}
     assert not piloted.audit("accepted")
     assert not list(piloted.folder.glob("notes/second-*")), "a trainer was given the model"
+
+
+def test_a_site_sends_nothing_for_a_later_version_that_another_study_has_used(scripted):
+    waits = 'site == 0 and task.step == 1 and not os.path.exists("notes/go")'
+    scripted.open(f'{SMALL_STEPS}\nwhile {waits}: __import__("time").sleep(0.1)')
+    scripted.play(1)
+    scripted.allow(1)
+    own, theirs = (scripted.folder / site / "used-models.jsonl" for site in ("s0", "s1"))
+    wait_for(lambda: theirs.read_text().count("}") == 2, "another site's use of version 1")
+    use = json.loads(theirs.read_text().splitlines()[-1])
+    with own.open("a") as record:
+        record.write("\n" + json.dumps(use | {"study": "other", "charter": use["values"]}, separators=",:"))
+    scripted.write("notes/go", "")
+    wait_for(lambda: scripted.audit("withdrew") or len(scripted.audit("saved")) == 2, "the round")
+    assert {(line["site"], line["cause"]) for line in scripted.audit("withdrew")} == {("s0", "same_model")}
+    assert [line["site"] for line in scripted.audit("accepted")].count("s0") == 1
 
 
 def test_a_finished_study_is_not_reopened_once_another_has_started_from_its_last_version(piloted):

@@ -15,11 +15,19 @@ thread_local! {
 /// Runs blocking work on a thread of its own, where it holds up neither requests nor the timers by which peers are
 /// judged. Once begun, the work runs to its end even if the caller goes away.
 pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match spawn_blocking(work).await {
-        Ok(done) => done,
-        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-        // The runtime is shutting down, and is about to drop the caller.
-        Err(_) => std::future::pending().await,
+    run_ahead(work).await
+}
+
+/// Like [`blocking`], but the work begins now, and not when its result is first awaited.
+pub fn run_ahead<T: Send + 'static, W: FnOnce() -> T + Send + 'static>(work: W) -> impl Future<Output = T> {
+    let running = spawn_blocking(work);
+    async {
+        match running.await {
+            Ok(done) => done,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            // The runtime is shutting down, and is about to drop the caller.
+            Err(_) => std::future::pending().await,
+        }
     }
 }
 
