@@ -78,7 +78,7 @@ impl Draft {
         }
         for (chunk, hash) in self.missing().into_iter().map(|chunk| (chunk, manifest.chunks()[chunk])) {
             if self.origin_has(chunk, &hash) {
-                self.note(chunk, Slot { place: Place::Origin, hash })?;
+                self.note(chunk, &[Slot { place: Place::Origin, hash }])?;
             }
         }
         Ok(())
@@ -86,20 +86,22 @@ impl Draft {
 
     /// Stores one chunk. The same bytes may come again, but no others.
     pub fn put(&self, chunk: usize, bytes: &[u8]) -> Result<()> {
-        let hash = self.chunking.hash(chunk, bytes)?;
-        {
-            let known = &mut self.chunks.lock()[chunk];
-            if *known.hash.get_or_insert(hash) != hash {
-                return Err(Error::WrongChunk(chunk));
-            } else if known.place.is_some() {
-                return Ok(());
+        self.admit(chunk, bytes)?.map_or(Ok(()), |hash| self.write(chunk, &[hash], bytes))
+    }
+
+    /// Like [`Self::put`], for consecutive chunks from the `first` on. They go to the disk in as few writes as possible.
+    pub fn put_run(&self, first: usize, bytes: &[u8]) -> Result<()> {
+        let size = self.chunking.chunk_bytes() as usize;
+        let admitted = (first..).zip(bytes.chunks(size)).map(|(chunk, bytes)| self.admit(chunk, bytes));
+        let (admitted, mut done) = (admitted.collect::<Result<Vec<_>>>()?, 0);
+        for run in admitted.chunk_by(|one, next| one.is_some() == next.is_some()) {
+            if let Some(hashes) = run.iter().copied().collect::<Option<Vec<_>>>() {
+                let end = bytes.len().min((done + run.len()) * size);
+                self.write(first + done, &hashes, &bytes[done * size..end])?;
             }
+            done += run.len();
         }
-        if self.origin_has(chunk, &hash) {
-            self.note(chunk, Slot { place: Place::Origin, hash })
-        } else {
-            self.write(chunk, hash, bytes)
-        }
+        Ok(())
     }
 
     /// Stores every chunk from a source that is at the object's first byte.
@@ -189,8 +191,8 @@ impl Draft {
         match (self.read(chunk, slot), is_doubtful) {
             (Ok(_), false) => self.chunks.lock()[chunk] = Chunk::stored(slot),
             (Err(_), false) => {}
-            (Ok(bytes), true) if slot.place == Place::Own => self.write(chunk, slot.hash, &bytes)?,
-            (Ok(_), true) => self.note(chunk, slot)?,
+            (Ok(bytes), true) if slot.place == Place::Own => self.write(chunk, &[slot.hash], &bytes)?,
+            (Ok(_), true) => self.note(chunk, &[slot])?,
             (Err(_), true) => self.file.clear_slot(self.chunking, chunk)?,
         }
         Ok(())
@@ -209,10 +211,29 @@ impl Draft {
         }
     }
 
-    fn write(&self, chunk: usize, hash: ChunkHash, bytes: &[u8]) -> Result<()> {
+    /// Checks a chunk that has come. It returns the hash if the bytes must be written.
+    fn admit(&self, chunk: usize, bytes: &[u8]) -> Result<Option<ChunkHash>> {
+        let hash = self.chunking.hash(chunk, bytes)?;
+        {
+            let known = &mut self.chunks.lock()[chunk];
+            if *known.hash.get_or_insert(hash) != hash {
+                return Err(Error::WrongChunk(chunk));
+            } else if known.place.is_some() {
+                return Ok(None);
+            }
+        }
+        if self.origin_has(chunk, &hash) {
+            return self.note(chunk, &[Slot { place: Place::Origin, hash }]).map(|()| None);
+        }
+        Ok(Some(hash))
+    }
+
+    /// Writes the chunks that have these hashes, from the `first` on.
+    fn write(&self, first: usize, hashes: &[ChunkHash], bytes: &[u8]) -> Result<()> {
+        let slots = Vec::from_iter(hashes.iter().map(|&hash| Slot { place: Place::Own, hash }));
         let writing = self.writing.lock();
-        self.file.write_chunk(self.chunking, chunk, bytes)?;
-        self.note(chunk, Slot { place: Place::Own, hash })?;
+        self.file.write_chunk(self.chunking, first, bytes)?;
+        self.note(first, &slots)?;
         drop(writing);
         let before = self.written_bytes.fetch_add(bytes.len() as u64, Relaxed);
         if before % BYTES_BETWEEN_SYNCS + bytes.len() as u64 >= BYTES_BETWEEN_SYNCS {
@@ -222,9 +243,11 @@ impl Draft {
         }
     }
 
-    fn note(&self, chunk: usize, slot: Slot) -> Result<()> {
-        self.file.write_slot(self.chunking, chunk, slot)?;
-        self.chunks.lock()[chunk] = Chunk::stored(slot);
+    fn note(&self, first: usize, slots: &[Slot]) -> Result<()> {
+        self.file.write_slots(self.chunking, first, slots)?;
+        for (chunk, slot) in self.chunks.lock()[first..].iter_mut().zip(slots) {
+            *chunk = Chunk::stored(*slot);
+        }
         Ok(())
     }
 
@@ -281,7 +304,7 @@ impl Draft {
             self.slots()?.into_iter().enumerate().filter(|(_, slot)| slot.place == Place::Origin)
         {
             check_room(&disk, self.chunking.object_bytes())?;
-            self.write(chunk, slot.hash, &self.read(chunk, slot)?)?;
+            self.write(chunk, &[slot.hash], &self.read(chunk, slot)?)?;
         }
         Ok(())
     }

@@ -88,10 +88,9 @@ impl ChunkFile {
         Ok(slots.into_iter().map(parse).collect())
     }
 
-    pub fn write_slot(&self, chunking: Chunking, chunk: usize, slot: Slot) -> Result<()> {
-        Ok(self
-            .file
-            .write_at(slot_offset(chunking, chunk), &[&[slot.place as u8][..], &slot.hash].concat())?)
+    pub fn write_slots(&self, chunking: Chunking, first: usize, slots: &[Slot]) -> Result<()> {
+        let bytes = slots.iter().flat_map(|slot| [slot.place as u8].into_iter().chain(slot.hash));
+        Ok(self.file.write_at(slot_offset(chunking, first), &Vec::from_iter(bytes))?)
     }
 
     pub fn clear_slot(&self, chunking: Chunking, chunk: usize) -> Result<()> {

@@ -231,6 +231,6 @@ impl Spool {
             }
         };
         file.write_chunk(self.chunking, number, &chunk.bytes)?;
-        file.write_slot(self.chunking, number, Slot { place: Place::Own, hash: chunk.hash })
+        file.write_slots(self.chunking, number, &[Slot { place: Place::Own, hash: chunk.hash }])
     }
 }

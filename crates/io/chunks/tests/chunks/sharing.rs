@@ -150,3 +150,27 @@ fn the_versions_of_a_study_that_freezes_more_than_an_earlier_one_come_to_share_a
     (0..6).for_each(|number| import(&store, &later(number)));
     assert!(used_chunks(&fetched) < 310, "{}", used_chunks(&fetched));
 }
+
+#[test]
+fn a_run_of_chunks_writes_only_those_that_are_neither_shared_nor_there_already() {
+    let (folder, base) = (Folder::new(), random(0, 40 * CHUNK - 7));
+    let mut next = base.clone();
+    [1, 2, 3, 4, 9, 38, 39].into_iter().for_each(|changed| next[changed * CHUNK] ^= 1);
+    let store = folder.open();
+    save(&store, &base, None).unwrap();
+    let begin = || store.draft("next", chunking(&next), Some(Digest::of(&base))).unwrap();
+    let draft = begin();
+    draft.put(2, chunk(&next, 2)).unwrap();
+    draft.put_run(2, &base[2 * CHUNK..4 * CHUNK]).unwrap_err();
+    drop(draft);
+    let draft = begin();
+    draft.put_run(9, &next[9 * CHUNK..]).unwrap();
+    draft.put_run(39, &[0; 2 * CHUNK]).unwrap_err();
+    drop(draft);
+    let draft = begin();
+    assert_eq!(draft.missing(), [0, 1, 3, 4, 5, 6, 7, 8]);
+    draft.put_run(0, &next[..9 * CHUNK]).unwrap();
+    draft.finish().unwrap();
+    assert_holds(&store, &next);
+    assert!(512 * folder.file_of(&next).metadata().unwrap().blocks() < 12 * CHUNK as u64);
+}

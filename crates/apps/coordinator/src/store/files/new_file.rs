@@ -148,11 +148,8 @@ impl NewFile {
         let write = move |_: &ChunkStore| {
             let first = fill.range.start / chunking.chunk_bytes() as usize;
             let bytes = (fill.bytes)().map_err(Error::Source)?;
-            let mut chunks = (first..).zip(bytes.chunks(chunking.chunk_bytes() as usize));
-            chunks.try_for_each(|(chunk, bytes)| {
-                check_room(&files.0.disk, chunking.object_bytes())?;
-                draft.put(chunk, bytes)
-            })
+            check_room(&files.0.disk, chunking.object_bytes())?;
+            draft.put_run(first, &bytes)
         };
         self.files.change(write).await
     }
