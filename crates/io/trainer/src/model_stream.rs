@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use wardround_model::{Base, Stored, is_pooled};
-use wardround_threads::blocking;
+use wardround_threads::run_ahead;
 
 /// The parts of a model's file that a trainer is sent.
 pub(crate) struct ModelStream {
@@ -38,20 +38,30 @@ impl ModelStream {
 
     /// If the file cannot be read, this closes the link, since the trainer would wait for the rest.
     pub async fn write_to(self, trainer: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
-        let mut piece = Vec::new();
-        for part in self.parts {
-            for start in part.clone().step_by(PIECE_BYTES as usize) {
-                piece.resize(PIECE_BYTES.min(part.end - start) as usize, 0);
-                let file = self.file.clone();
-                piece = match blocking(move || file.read_at(start, &mut piece).map(|()| piece)).await {
-                    Ok(piece) => piece,
-                    Err(error) => {
-                        tracing::warn!("the model cannot be given to the trainer: {error}");
-                        return trainer.shutdown().await.and(Err(error));
-                    }
-                };
-                trainer.write_all(&piece).await?;
-            }
+        let cut = |part: Range<u64>| {
+            part.clone()
+                .step_by(PIECE_BYTES as usize)
+                .map(move |start| start..part.end.min(start + PIECE_BYTES))
+        };
+        let mut places = self.parts.into_iter().flat_map(cut);
+        // Each piece is read while the one before it is written.
+        let mut read_next = |mut piece: Vec<u8>| {
+            let (place, file) = (places.next()?, self.file.clone());
+            piece.resize((place.end - place.start) as usize, 0);
+            Some(run_ahead(move || file.read_at(place.start, &mut piece).map(|()| piece)))
+        };
+        let (mut reading, mut spare) = (read_next(Vec::new()), Vec::new());
+        while let Some(read) = reading {
+            let piece = match read.await {
+                Ok(piece) => piece,
+                Err(error) => {
+                    tracing::warn!("the model cannot be given to the trainer: {error}");
+                    return trainer.shutdown().await.and(Err(error));
+                }
+            };
+            reading = read_next(spare);
+            trainer.write_all(&piece).await?;
+            spare = piece;
         }
         Ok(())
     }
