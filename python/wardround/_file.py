@@ -110,6 +110,9 @@ class Backing(Protocol):
     def copy(self, *, keeps_bfloat16: bool) -> Weights:
         """Arrays that a script may change."""
 
+    def note_changes(self) -> None:
+        """Notes which of those arrays the script has changed, so that the next task's suit it."""
+
     def release(self) -> None:
         """Gives back the memory that reading the model's tensors has taken."""
 

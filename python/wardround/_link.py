@@ -20,7 +20,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ._pipes import Pipes, end_with
-from ._received import Group, Received
+from ._received import Group, Received, Rewrites
 
 if TYPE_CHECKING:
     from ._encryption import EncryptedSocket
@@ -109,6 +109,7 @@ class Link:
         self._socket = agent
         self._gone = gone
         self._frozen: Group | None = None
+        self._rewrites = Rewrites()
         self._has_sent_frozen = False
 
     def __getstate__(self) -> dict[str, Any]:
@@ -183,7 +184,7 @@ class Link:
         if (key := fields.pop("link_key", None)) and isinstance(self._socket, Pipes):
             self._socket.agent_key = base64.b64decode(key)
         deadline = None if fields["time_left"] is None else time.monotonic() + fields["time_left"]
-        file = Received(self._fill, fields, self._frozen)
+        file = Received(self._fill, fields, self._frozen, self._rewrites)
         self._frozen = file.frozen
         return Offer(fields, file, deadline)
 

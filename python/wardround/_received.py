@@ -2,6 +2,9 @@
 
 A large one goes to files without names, and its arrays are mappings of those. So it takes memory only where
 the script changes it. The frozen tensors have a file of their own, which serves every task of this process.
+
+Changing a mapped tensor costs a page fault for each 4 KiB, which takes several times as long as copying it.
+So a tensor that the script has changed all over in one task is a plain copy in the next.
 """
 
 from __future__ import annotations
@@ -12,6 +15,7 @@ import mmap
 import os
 import shutil
 import tempfile
+import weakref
 from collections.abc import Callable, Collection, Iterator, Mapping
 from typing import IO, Any
 
@@ -26,6 +30,9 @@ _PIECE_BYTES = 1 << 20
 # A script that keeps a mapped tensor keeps its whole file, so small tensors are copied.
 _LEAST_MAPPED = 1 << 20
 _ALIGNMENT = 64
+# A tensor counts as changed all over if it is so in this many places.
+_PLACES_COMPARED = 16
+_BYTES_COMPARED = 4096
 # Without this flag, Linux refuses a mapping that is larger than the memory. Python names it from 3.13 on.
 _MAP_NORESERVE = getattr(mmap, "MAP_NORESERVE", 0x4000)
 
@@ -33,10 +40,38 @@ Fill = Callable[[memoryview], None]
 """Fills a buffer with the next bytes from the agent."""
 
 
+class Rewrites:
+    """The large arrays that a script has changed in place, by the names of their tensors."""
+
+    def __init__(self) -> None:
+        self._given: dict[str, weakref.ref[NDArray[Any]]] = {}
+        self._rewritten: set[str] = set()
+
+    def note_given(self, name: str, array: NDArray[Any]) -> None:
+        self._given[name] = weakref.ref(array)
+
+    def compare_with(self, originals: Mapping[str, NDArray[Any]]) -> None:
+        """Looks at a few pages of each array that the script still has."""
+        given = {name: array() for name, array in list(self._given.items()) if name in originals}
+        self._rewritten = {
+            name for name, it in given.items() if it is not None and _differs_all_over(it, originals[name])
+        }
+
+    def expected(self) -> set[str]:
+        """Leaves out the arrays that the script has kept, since a copy would then take more memory."""
+        return {name for name in self._rewritten if self._given[name]() is None}
+
+    def __reduce__(self) -> tuple[type[Rewrites], tuple[()]]:
+        return Rewrites, ()
+
+
 class Received:
     """One safetensors file. `earlier` has the frozen tensors, if the sender has left them out."""
 
-    def __init__(self, fill: Fill, fields: Mapping[str, Any], earlier: Group | None) -> None:
+    def __init__(
+        self, fill: Fill, fields: Mapping[str, Any], earlier: Group | None, rewrites: Rewrites
+    ) -> None:
+        self._rewrites = rewrites
         length = _read(fill, 8)
         self._head = length + _read(fill, int.from_bytes(length, "little"))
         self._header = json.loads(self._head[8:])
@@ -68,19 +103,30 @@ class Received:
 
     def copy(self, *, keeps_bfloat16: bool) -> Weights:
         private = {group: group.map_privately() for group in self._groups}
+        expected = self._rewrites.expected()
+        blank = {group: group.map_blank() for group in self._groups if expected & group.places.keys()}
 
         def copied(name: str, array: NDArray[Any]) -> NDArray[Any]:
             group = self._group_of[name]
             if is_narrow(array) and not keeps_bfloat16:
                 array = widen(array)
-            elif (mapping := private[group]) and array.nbytes >= _LEAST_MAPPED:
-                return view(self._header[name], mapping[group.places[name]])
-            else:
+            elif array.nbytes < _LEAST_MAPPED or not (mapping := private[group]):
                 array = array.copy()
+            else:
+                place = group.places[name]
+                if name in expected and (memory := blank[group]):
+                    mapping = memory
+                    mapping[place] = group.bytes_of(name)
+                array = view(self._header[name], mapping[place])
+                self._rewrites.note_given(name, array)
             group.release()
             return array
 
         return {name: copied(name, array) for name, array in self.model().tensors.items()}
+
+    def note_changes(self) -> None:
+        self._rewrites.compare_with(self.model().tensors)
+        self.release()
 
     def release(self) -> None:
         for group in self._groups:
@@ -121,6 +167,15 @@ class Group:
         flags = mmap.MAP_PRIVATE | _MAP_NORESERVE
         return memoryview(mmap.mmap(self._file.fileno(), 0, flags)) if self._file else None
 
+    def map_blank(self) -> memoryview | None:
+        """As much room in huge pages. Only those that are written take memory."""
+        if not self._file:
+            return None
+        memory = mmap.mmap(-1, len(self._bytes), mmap.MAP_PRIVATE | _MAP_NORESERVE)
+        with contextlib.suppress(OSError):
+            memory.madvise(mmap.MADV_HUGEPAGE)
+        return memoryview(memory)
+
     def release(self) -> None:
         if isinstance(self._bytes, mmap.mmap):
             self._bytes.madvise(mmap.MADV_DONTNEED)
@@ -132,6 +187,15 @@ class Group:
     def __getstate__(self) -> dict[str, Any]:
         """Lets `multiprocessing` hand a task to a process that it spawns, or to a pool."""
         return vars(self) | {"_file": None, "_bytes": bytearray(self._bytes)}
+
+
+def _differs_all_over(array: NDArray[Any], original: NDArray[Any]) -> bool:
+    # The script may have changed the array's shape or strides too.
+    if array.nbytes != original.nbytes or not array.flags.c_contiguous:
+        return False
+    new, old = (it.reshape(-1).view(np.uint8) for it in (array, original))
+    places = (slice(it, it + _BYTES_COMPARED) for it in range(0, old.size, old.size // _PLACES_COMPARED + 1))
+    return not any(np.array_equal(new[place], old[place]) for place in places)
 
 
 def _read(fill: Fill, length: int) -> bytearray:
