@@ -125,12 +125,16 @@ impl Server {
                 }
             }
         });
-        let is_member = caller.membership().is_some();
+        let buffer_bytes = match caller.membership().map(|member| member.role) {
+            Some(Role::Node { .. }) => NODE_BUFFER_BYTES,
+            Some(_) => MEMBER_BUFFER_BYTES,
+            None => STRANGER_BUFFER_BYTES,
+        };
         let conversation = http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(self.limits.idle_timeout)
-            .keep_alive(is_member)
-            .max_buf_size(if is_member { MEMBER_BUFFER_BYTES } else { STRANGER_BUFFER_BYTES })
+            .keep_alive(caller.membership().is_some())
+            .max_buf_size(buffer_bytes)
             .serve_connection(TokioIo::new(stream.as_mut()), service);
         if let Err(error) = conversation.await {
             tracing::debug!(%error, "a connection ended early");
@@ -149,6 +153,8 @@ type Stream = tokio_rustls::server::TlsStream<Socket>;
 /// The most that hyper reads at a time. It keeps this buffer for as long as a connection lasts, so each site that has
 /// uploaded costs the node this much.
 const MEMBER_BUFFER_BYTES: usize = 64 << 10;
+/// Nodes are few, and copy batches and models to each other. The buffer grows only on a connection that fills it.
+const NODE_BUFFER_BYTES: usize = 512 << 10;
 const STRANGER_BUFFER_BYTES: usize = 16 << 10;
 const LINGER: Duration = Duration::from_secs(5);
 const LINGER_BYTES: u64 = 32 << 20;
