@@ -42,7 +42,7 @@ impl Model {
 
     /// See [`Header::check_finite`].
     pub fn check_finite(&self) -> Result<(), ModelError> {
-        self.header.check_finite(&mut &self.bytes[..])
+        self.header.check_finite(&&self.bytes[..])
     }
 
     pub fn layout(&self) -> &Layout {

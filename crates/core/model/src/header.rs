@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use rayon::prelude::*;
 use safetensors::tensor::Metadata;
 use safetensors::{Dtype, SafeTensorError};
 
@@ -24,6 +25,8 @@ pub struct Header {
 const MAX_HEADER_BYTES: u64 = 100_000_000;
 /// How much of a tensor is read at a time. Every type's size divides it.
 const PIECE_BYTES: usize = 1 << 20;
+/// How many threads check one file. Each holds a piece.
+const MOST_READERS: usize = 8;
 
 pub(crate) const TYPES: [(DType, Dtype); 22] = [
     (DType::F32, Dtype::F32),
@@ -107,17 +110,22 @@ impl Header {
     }
 
     /// Refuses NaN and infinity in the tensors of this view.
-    pub fn check_finite<R: ReadRange>(&self, file: &mut R) -> Result<(), R::Error> {
-        let mut names = Vec::new();
-        for index in self.file_order() {
-            let tensor = &self.layout.tensors()[index];
-            for piece in pieces(self.ranges[index].clone()) {
-                if !tensor.dtype.all_finite(&file.read(piece)?) {
+    pub fn check_finite<R: ReadRange<Error: Send> + Clone + Sync>(&self, file: &R) -> Result<(), R::Error> {
+        let cut = |index: usize| pieces(self.ranges[index].clone()).map(move |piece| (index, piece));
+        let all = Vec::from_iter(self.file_order().into_iter().flat_map(cut));
+        let check = |share: &[(usize, Range<usize>)]| {
+            let (mut file, mut names) = (file.clone(), Vec::new());
+            for (index, piece) in share {
+                let tensor = &self.layout.tensors()[*index];
+                if !tensor.dtype.all_finite(&file.read(piece.clone())?) {
                     names.push(tensor.name.as_str());
-                    break;
                 }
             }
-        }
+            Ok(names)
+        };
+        let shares = all.par_chunks(all.len().div_ceil(MOST_READERS).max(1));
+        let mut names = shares.map(check).collect::<Result<Vec<_>, R::Error>>()?.concat();
+        names.dedup();
         if names.is_empty() { Ok(()) } else { Err(ModelError::not_finite(&self.layout, &names).into()) }
     }
 
@@ -225,8 +233,8 @@ mod tests {
     fn an_infinity_is_found_in_the_last_piece() {
         for (last, is_finite) in [(1.0, true), (f32::INFINITY, false)] {
             let model = model(PIECE_BYTES / 2 + 1, last);
-            let (header, mut file) = open(&model);
-            assert_eq!(header.check_finite(&mut file).is_ok(), is_finite);
+            let (header, file) = open(&model);
+            assert_eq!(header.check_finite(&file).is_ok(), is_finite);
         }
     }
 }

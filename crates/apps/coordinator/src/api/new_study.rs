@@ -41,7 +41,7 @@ pub async fn start(
         tensors.check_types(header.layout()).map_err(|error| unusable(error.into()))?;
         tensors.check_ties(header.layout()).map_err(|error| unusable(error.into()))?;
         check_file_sizes(bytes, &tensors.averaged_layout(header.layout())).map_err(bad_first_model)?;
-        tensors.stepped_header(header).check_finite(&mut file).map_err(unusable)
+        tensors.stepped_header(header).check_finite(&file).map_err(unusable)
     };
     heartbeats.during(blocking(check)).await?;
     call.log.barrier().await?;
