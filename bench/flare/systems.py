@@ -27,7 +27,9 @@ class Played:
     peak_gb: dict[str, float]
 
 
-def play_wardround(program: Path, work: Work, processes: Processes) -> Played:
+def play_wardround(
+    program: Path, work: Work, processes: Processes, script: str = "wardround_trainer.py"
+) -> Played:
     """With three replicas and the default settings."""
     save_file(work.first_model(), f"{work.folder}/first.safetensors")
     study = {
@@ -43,7 +45,7 @@ def play_wardround(program: Path, work: Work, processes: Processes) -> Played:
     Path(work.folder, "study.toml").write_text(
         "".join(f"{key} = {value!r}\n" for key, value in study.items())
     )
-    trainer = [sys.executable, str(HERE / "wardround_trainer.py"), "{site}"]
+    trainer = [sys.executable, str(HERE / script), "{site}"]
     dev = processes.start("dev", program, "dev", "--dir", "trial", "--replicas", "3", "--", *trainer)
 
     def running(verb: str) -> list[psutil.Process]:

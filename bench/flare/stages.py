@@ -1,0 +1,72 @@
+"""Plays the large load of `compare.py` in wardround, and prints how long each stage of each round took.
+
+A stage ends when the last site or node has finished it. The times come from the debug log.
+"""
+
+import argparse
+import os
+from datetime import datetime
+from itertools import pairwise
+from pathlib import Path
+
+from compare import LOADS, measure
+from processes import Processes
+from systems import Played, play_wardround
+from work import Work
+
+# Each stage, with the words of the line that ends it.
+STAGES = {
+    "to the trainer": "has a task",
+    "train": "has trained",
+    "submit": "has submitted",
+    "encode, prove, upload": "the update was accepted",
+    "unmask, check": "has been checked and judged",
+    "step, write": "a majority has made the version",
+}
+SAVED = "saved a version"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("program", type=Path, help="a release build of wardround")
+    parser.add_argument("--parameters", type=int, help="in place of the load's own")
+    options = parser.parse_args()
+    os.environ["WARDROUND_LOG"] = "info,wardround=debug"
+    rounds: list[list[float]] = []
+
+    def play(work: Work, processes: Processes) -> Played:
+        played = play_wardround(options.program.resolve(), work, processes, "timed_trainer.py")
+        rounds.extend(stage_times_s(Path(work.folder)))
+        return played
+
+    parameters, sites, timed_rounds, _ = LOADS["large"]
+    figures = measure(play, options.parameters or parameters, sites, timed_rounds)
+    for stage, times in zip(STAGES, zip(*rounds, strict=True), strict=True):
+        print(f"{stage}:", *(f"{seconds:.2f}" for seconds in times), end="; ")
+    print("; ".join(f"{name} {value:.3g}" for name, value in figures.items()))
+
+
+def stage_times_s(folder: Path) -> list[list[float]]:
+    """For each round but the first. A round begins when the version before it is first logged as saved."""
+    events = [(float(at), what) for at, what in (it.split(" ", 1) for it in lines_of(folder / "events"))]
+    for line in (line for log in folder.glob("trial/**/*.log") for line in lines_of(log)):
+        stamp, is_stamped, what = line.partition("Z ")
+        if is_stamped and stamp[:4].isdigit():
+            events.append((datetime.fromisoformat(f"{stamp}+00:00").timestamp(), what))
+    saves: dict[str, float] = {}
+    for at, what in sorted(it for it in events if SAVED in it[1]):
+        saves.setdefault(what.split("version=")[1].split()[0], at)
+    rounds = []
+    for start, end in pairwise(saves.values()):
+        within = [(at, what) for at, what in events if start < at <= end]
+        ends = [max(at for at, what in within if words in what) for words in STAGES.values()]
+        rounds.append([later - earlier for earlier, later in pairwise([start, *ends])])
+    return rounds
+
+
+def lines_of(path: Path) -> list[str]:
+    return path.read_text().splitlines()
+
+
+if __name__ == "__main__":
+    main()
