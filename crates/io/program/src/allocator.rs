@@ -19,10 +19,6 @@ pub struct HugePages;
 /// Keeps freed blocks as spares from now on. A node calls this. A site does not, because its trainer needs the memory.
 pub fn keep_spares() {
     KEEPS_SPARES.store(true, Relaxed);
-    // A node makes a version in pieces of 2 to 4 MiB, whose pages would otherwise go back to the kernel after each.
-    // Twice as much saves a few more page faults, but takes 50 MiB. See `journal/passes-over-the-model.md`.
-    #[cfg(target_env = "gnu")]
-    tune(libc::M_TRIM_THRESHOLD, LARGE_BYTES);
 }
 
 /// Asks for huge pages inside a block that is too small for a mapping of its own, before it is first written.
@@ -44,14 +40,9 @@ pub(crate) fn limit_hoarding() {
         (libc::M_TRIM_THRESHOLD, LARGE_BYTES / 4),
         (libc::M_ARENA_MAX, 16),
     ] {
-        tune(setting, value);
+        // SAFETY: these settings change only where later blocks are put.
+        unsafe { libc::mallopt(setting, value as libc::c_int) };
     }
-}
-
-#[cfg(target_env = "gnu")]
-fn tune(setting: libc::c_int, value: usize) {
-    // SAFETY: glibc's settings change only where later blocks are put, and when free pages are given back.
-    unsafe { libc::mallopt(setting, value as libc::c_int) };
 }
 
 /// The size from which a block has a mapping of its own.
