@@ -12,21 +12,17 @@
 //! | 1 | 0 if their new bytes follow, 1 if the blocks of [`compact::round`] do, 2 if they stay as they are, and 3 if a [`Seed`] of 8 bytes and those blocks follow |
 //! | 4 | The length of what follows |
 
-use std::mem;
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
-use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use wardround_encoding::compact::{self, Damaged};
 
-use crate::hashing::LEAST_SHARED_BYTES;
 use crate::header::pieces;
 use crate::unbiased::Seed;
 use crate::{DType, Header, Layout, Model, ModelError, Tensor, WriteRange};
 
-/// Applies a compact step to its parent's file in place, as the step's bytes arrive. It works on a few megabytes at a
-/// time, on all cores.
+/// Applies a compact step to its parent's file in place, as the step's bytes arrive. It holds at most one piece.
 ///
 /// A step that fits the model may still be false, so check the file against its hash afterwards.
 pub struct StepReader {
@@ -34,16 +30,6 @@ pub struct StepReader {
     /// The start of a piece whose end has not come yet.
     unread: Vec<u8>,
     elements_left: usize,
-    /// Room for the values of the pieces that are applied together.
-    window: Vec<u8>,
-}
-
-/// A piece that has arrived in full.
-struct Piece<'a> {
-    head: Head,
-    body: &'a [u8],
-    /// Where its elements lie in the file.
-    place: Range<usize>,
 }
 
 /// How a compact step holds one tensor.
@@ -70,10 +56,6 @@ pub(crate) struct Head {
 pub(crate) const PIECE: usize = 32 * compact::BLOCK;
 
 const MOST_ELEMENTS: usize = wardround_proofs::Layout::MAX_COLUMNS;
-/// Pieces are applied together until their values have this many bytes.
-const WINDOW_BYTES: usize = 4 << 20;
-/// Fewer pieces do not repay waking a thread.
-const PIECES_PER_THREAD: usize = 8;
 const WHOLE: u8 = 0;
 const ROUNDED: u8 = 1;
 const UNCHANGED: u8 = 2;
@@ -82,27 +64,21 @@ const ROUNDED_WITH_SEED: u8 = 3;
 impl StepReader {
     /// `header` is the parent's, in the [view of its averaged tensors](crate::TensorTerms::stepped_header).
     pub fn new(header: Header) -> Self {
-        Self {
-            elements_left: elements_in_step(header.layout()),
-            header,
-            unread: Vec::new(),
-            window: Vec::new(),
-        }
+        Self { elements_left: elements_in_step(header.layout()), header, unread: Vec::new() }
     }
 
     /// Takes the step's next bytes, however they are cut, and applies each piece that they complete.
-    pub fn feed<F: WriteRange>(&mut self, bytes: &[u8], file: &mut F) -> Result<(), F::Error> {
-        let mut unread = mem::take(&mut self.unread);
-        for bytes in bytes.chunks(WINDOW_BYTES) {
-            unread.extend_from_slice(bytes);
-            let mut rest = &unread[..];
-            while let pieces @ [_, ..] = &self.take_pieces(&mut rest).map_err(ModelError::from)?[..] {
-                self.apply(pieces, file)?;
+    pub fn feed<F: WriteRange>(&mut self, mut bytes: &[u8], file: &mut F) -> Result<(), F::Error> {
+        loop {
+            let head = self.unread.first_chunk().map(|head| Head::read(head, self.header.layout()));
+            let head = head.transpose().map_err(ModelError::from)?;
+            let missing = Head::LEN + head.as_ref().map_or(0, |head| head.body_len) - self.unread.len();
+            match head {
+                Some(head) if missing == 0 => self.apply(&head, file)?,
+                _ if bytes.is_empty() => return Ok(()),
+                _ => self.unread.put((&mut bytes).take(missing)),
             }
-            unread.drain(..unread.len() - rest.len());
         }
-        self.unread = unread;
-        Ok(())
     }
 
     /// Completes the file. It fails if the step has ended early.
@@ -120,48 +96,15 @@ impl StepReader {
         Ok(())
     }
 
-    /// Takes whole pieces from the start of `bytes`, until they fill a window.
-    fn take_pieces<'a>(&mut self, bytes: &mut &'a [u8]) -> Result<Vec<Piece<'a>>, Damaged> {
-        let (mut pieces, mut filled) = (Vec::new(), 0);
-        while filled < WINDOW_BYTES
-            && let Some((head, rest)) = bytes.split_first_chunk()
-        {
-            let head = Head::read(head, self.header.layout())?;
-            let Some((body, rest)) = rest.split_at_checked(head.body_len) else { break };
-            self.elements_left = self.elements_left.checked_sub(head.elements.len()).ok_or(Damaged)?;
-            let place = self.header.bytes_of(head.tensor, head.elements.clone());
-            // Tiny pieces take more room in the list than in the window.
-            filled += place.len().max(size_of::<Piece>());
-            pieces.push(Piece { head, body, place });
-            *bytes = rest;
-        }
-        Ok(pieces)
-    }
-
-    /// Threads read and change the pieces side by side. Neighbours are then written together, since Linux lets only one
-    /// thread at a time write a file.
-    fn apply<F: WriteRange>(&mut self, pieces: &[Piece], file: &mut F) -> Result<(), F::Error> {
-        let len_of = |pieces: &[Piece]| pieces.iter().map(|piece| piece.place.len()).sum::<usize>();
-        let len = len_of(pieces);
-        self.window.resize(len.max(self.window.len()), 0);
-        let mut room = &mut self.window[..];
-        let mut cut = |piece: &Piece| room.split_off_mut(..piece.place.len()).expect("the window has room");
-        let jobs = Vec::from_iter(pieces.iter().map(|piece| (piece, cut(piece))));
-        let change = |(piece, values): (&Piece, &mut [u8])| -> Result<(), F::Error> {
-            file.read_into(piece.place.start, values)?;
-            let dtype = self.header.layout().tensors()[piece.head.tensor].dtype;
-            Ok(piece.head.apply(piece.body, dtype, values).map_err(ModelError::from)?)
-        };
-        if len < LEAST_SHARED_BYTES {
-            jobs.into_iter().try_for_each(change)?;
-        } else {
-            jobs.into_par_iter().with_min_len(PIECES_PER_THREAD).try_for_each(change)?;
-        }
-        let mut values = &self.window[..];
-        for run in pieces.chunk_by(|one, next| one.place.end == next.place.start) {
-            file.write(run[0].place.start, values.split_off(..len_of(run)).expect("the window has them"))?;
-        }
-        Ok(())
+    fn apply<F: WriteRange>(&mut self, head: &Head, file: &mut F) -> Result<(), F::Error> {
+        let left = self.elements_left.checked_sub(head.elements.len());
+        self.elements_left = left.ok_or(ModelError::from(Damaged))?;
+        let place = self.header.bytes_of(head.tensor, head.elements.clone());
+        let (dtype, mut values) =
+            (self.header.layout().tensors()[head.tensor].dtype, file.read(place.clone())?);
+        head.apply(&self.unread[Head::LEN..], dtype, &mut values).map_err(ModelError::from)?;
+        self.unread.clear();
+        file.write(place.start, &values)
     }
 }
 

@@ -1,4 +1,4 @@
-//! Hashes what is too long for memory on all cores.
+//! Hashes what is too long for memory on all cores. A site does that twice between a download and its training.
 
 use std::io;
 use std::ops::Range;
@@ -10,7 +10,7 @@ const WINDOW_BYTES: usize = 8 << 20;
 /// What one thread reads at a time.
 const PIECE_BYTES: usize = 64 << 10;
 /// Fewer bytes do not repay waking other threads.
-pub(crate) const LEAST_SHARED_BYTES: usize = 1 << 20;
+const LEAST_SHARED_BYTES: usize = 1 << 20;
 
 /// Adds a range of bytes to `hasher`. `read` fills a piece from its offset, which is a multiple of 64 KiB past the range's
 /// start. If that fails, `hasher` has had only bytes that were read.
@@ -32,19 +32,6 @@ pub fn hash_range(
         }
     }
     Ok(())
-}
-
-/// Adds `bytes` to `hasher` while `work` runs.
-pub fn hash_beside<T>(hasher: &mut blake3::Hasher, bytes: &[u8], work: impl FnOnce() -> T) -> T {
-    if bytes.len() < LEAST_SHARED_BYTES {
-        hasher.update(bytes);
-        return work();
-    }
-    // The work may block, so it stays on this thread.
-    rayon::in_place_scope(|scope| {
-        scope.spawn(|_| _ = hasher.update_rayon(bytes));
-        work()
-    })
 }
 
 #[cfg(test)]

@@ -12,10 +12,7 @@ pub trait ReadRange {
 }
 
 /// Overwrites ranges of a file, which keeps its length.
-pub trait WriteRange: ReadRange<Error: Send> + Sync {
-    /// Fills `buffer` from `start` on. Several threads may do that at once.
-    fn read_into(&self, start: usize, buffer: &mut [u8]) -> Result<(), Self::Error>;
-
+pub trait WriteRange: ReadRange {
     fn write(&mut self, start: usize, bytes: &[u8]) -> Result<(), Self::Error>;
 }
 
@@ -36,11 +33,6 @@ impl ReadRange for &mut [u8] {
 }
 
 impl WriteRange for &mut [u8] {
-    fn read_into(&self, start: usize, buffer: &mut [u8]) -> Result<(), ModelError> {
-        buffer.copy_from_slice(&self[start..][..buffer.len()]);
-        Ok(())
-    }
-
     fn write(&mut self, start: usize, bytes: &[u8]) -> Result<(), ModelError> {
         self[start..][..bytes.len()].copy_from_slice(bytes);
         Ok(())

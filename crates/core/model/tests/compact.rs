@@ -108,15 +108,6 @@ fn a_tied_copy_is_not_sent_and_stays_equal_to_its_source() {
     wardround_model::Base::from(Model::parse(next.model).unwrap()).check_values(&Default::default()).unwrap();
 }
 
-#[test]
-fn a_step_of_several_megabytes_gives_the_same_file_on_many_threads() {
-    let tensor = |name, len| (Tensor::new(name, [len], DType::F32), vec![0; 4 * len]);
-    let base = Model::from_tensors([tensor("a", 1_100_001), tensor("b", 300_000)]).unwrap();
-    let change = Vec::from_iter(draw(2, 1e-3).into_iter().cycle().take(base.layout().parameters()));
-    let next = step(&base, Update::from_flat(base.layout(), &change), ERROR);
-    assert!(base.after_compact_step(&next.compact_step.unwrap()).unwrap() == next.model);
-}
-
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
     #[test]

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use wardround_identity::Digest;
-use wardround_model::{BaseError, ReadRange, Stored, WriteRange, hash_beside, hash_range};
+use wardround_model::{BaseError, ReadRange, Stored, WriteRange, hash_range};
 use wardround_protocol::Version;
 
 use super::checksums::Checksums;
@@ -18,7 +18,7 @@ pub struct ModelFile {
     pub version: Version,
     space: Space,
     parts: Parts,
-    /// It has had some of the file's first bytes, as they are now.
+    /// It has had the file's start, or nothing since the file was opened or changed.
     hasher: blake3::Hasher,
     /// That hasher as it was at the end of the fixed part.
     after_fixed_part: Option<blake3::Hasher>,
@@ -36,8 +36,6 @@ pub struct Parts {
 
 const FIXED_PART: &str = "frozen-tensors";
 const REST: &str = "model-";
-/// A step's hashing goes on past this many bytes that it has not written, such as the header.
-const LONGEST_GAP: u64 = 1 << 20;
 
 impl ModelFile {
     /// As much as an earlier run has left of `version`, or else all of the version before it, whose hash is not known.
@@ -125,7 +123,12 @@ impl ModelFile {
 
     /// Reads and hashes the bytes that were not hashed as they came.
     pub fn hash_what_is_stored(&mut self) -> io::Result<()> {
-        self.hash_stored_up_to(self.parts.size())
+        for end in [self.parts.fixed.size(), self.parts.size()] {
+            let unhashed = self.hasher.count()..end;
+            hash_range(&mut self.hasher, unhashed, |offset, bytes| self.parts.read_at(offset, bytes))?;
+            self.note_end_of_fixed_part();
+        }
+        Ok(())
     }
 
     pub fn matches_its_hash(&mut self) -> io::Result<bool> {
@@ -185,15 +188,7 @@ impl ModelFile {
             _ = self.space.disk.rename(&name_of(self.version.number), &name_of(version.number));
         }
         self.version = version;
-    }
-
-    fn hash_stored_up_to(&mut self, end: u64) -> io::Result<()> {
-        for end in [self.parts.fixed.size().min(end), end] {
-            let unhashed = self.hasher.count()..end;
-            hash_range(&mut self.hasher, unhashed, |offset, bytes| self.parts.read_at(offset, bytes))?;
-            self.note_end_of_fixed_part();
-        }
-        Ok(())
+        self.forget_hash();
     }
 
     fn note_end_of_fixed_part(&mut self) {
@@ -212,24 +207,10 @@ impl ReadRange for ModelFile {
 }
 
 impl WriteRange for ModelFile {
-    fn read_into(&self, start: usize, buffer: &mut [u8]) -> Result<(), BaseError> {
-        Ok(self.parts.read_at(start as u64, buffer)?)
-    }
-
-    /// A step that comes in the file's order is hashed as it is written. Any other leaves the rest to be read afterwards.
     fn write(&mut self, start: usize, bytes: &[u8]) -> Result<(), BaseError> {
-        let start = start as u64;
         // Only a false header puts an averaged tensor into the fixed part, and the hash then shows that.
-        let Some(offset) = start.checked_sub(self.parts.fixed_bytes) else { return Ok(()) };
-        if start < self.hasher.count() {
-            self.forget_hash();
-        }
-        if start - self.hasher.count() > LONGEST_GAP {
-            return Ok(self.parts.rest.overwrite(offset, bytes)?);
-        }
-        self.hash_stored_up_to(start)?;
-        let written = hash_beside(&mut self.hasher, bytes, || self.parts.rest.overwrite(offset, bytes));
-        Ok(written.inspect_err(|_| self.forget_hash())?)
+        let Some(offset) = (start as u64).checked_sub(self.parts.fixed_bytes) else { return Ok(()) };
+        Ok(self.parts.rest.overwrite(offset, bytes)?)
     }
 }
 
@@ -260,52 +241,4 @@ fn new_rest(space: &Space, version: Version, fixed_bytes: u64) -> io::Result<Scr
 
 fn name_of(number: u64) -> String {
     format!("{REST}{number}")
-}
-
-#[cfg(test)]
-mod tests {
-    use rand::rngs::StdRng;
-    use rand::{RngExt, SeedableRng};
-    use wardround_disk::Disk;
-
-    use super::*;
-    use crate::agent::space::Storage;
-
-    const LEN: usize = 3 * LONGEST_GAP as usize;
-
-    fn with_file(fixed_bytes: usize, test: impl FnOnce(ModelFile, Vec<u8>)) {
-        let (folder, bytes) = (tempfile::tempdir().unwrap(), vec![1; LEN]);
-        let storage = Storage { most_in_memory: 0, ..Storage::default() };
-        let space = Space { disk: Disk::open(folder.path()).unwrap(), storage };
-        let version = Version { number: 1, hash: Digest::of(&bytes), bytes: LEN as u64 };
-        let mut file = ModelFile::open(space, version, fixed_bytes as u64).unwrap();
-        file.append(&bytes).unwrap();
-        test(file, bytes);
-    }
-
-    #[test]
-    fn a_step_in_the_files_order_is_not_read_again() {
-        with_file(100, |mut file, _| {
-            file.write(5000, &vec![2; LEN / 2]).unwrap();
-            file.write(5000 + LEN / 2, &vec![3; LEN / 2 - 5000]).unwrap();
-            assert_eq!(file.hasher.count(), LEN as u64);
-        });
-    }
-
-    #[test]
-    fn the_hash_is_that_of_the_files_bytes_after_writes_in_any_order_even_if_they_overlap() {
-        for seed in 0..12 {
-            let (mut rng, fixed_bytes) = (StdRng::seed_from_u64(seed), [0, 100][seed as usize % 2]);
-            with_file(fixed_bytes, |mut file, mut bytes| {
-                for value in 2..6 {
-                    let start = rng.random_range(fixed_bytes..LEN >> (seed % 3));
-                    let place = start..rng.random_range(start..=LEN);
-                    bytes[place.clone()].fill(value);
-                    file.write(start, &bytes[place]).unwrap();
-                }
-                file.become_version(Version { number: 2, hash: Digest::of(&bytes), ..file.version });
-                assert!(file.matches_its_hash().unwrap(), "{seed}");
-            });
-        }
-    }
 }
