@@ -9,8 +9,6 @@ use crate::layout::{DEGREE, Layout, STEPS};
 
 /// A sum of independent terms is beyond this many standard deviations with a chance below 2^-161.
 const DEVIATIONS: u128 = 15;
-/// How many times the values' own squares count beside the mixture's, in [`mixture_limit`].
-pub(crate) const SQUARES_FACTOR: u128 = 1 << 10;
 
 /// A polynomial `A_j` for each block of a row. It is hashed from the round's context, so that nobody who shapes an
 /// update can know it. An update that lined up with it would make an honest proof fail, and so tell on the site.
@@ -63,9 +61,10 @@ impl Key {
     }
 }
 
-/// The limit on `‖V‖² + 2^10 ‖X‖²`. An honest mixture's squares are above `2^14 ‖X‖²` with a chance below 2^-128.
+/// `L`, the limit on the mixture's squares. An honest mixture is above it with a chance below 2^-128. The hash binds a
+/// prover only because of this limit, so nothing that a prover says may go into it.
 pub(crate) fn mixture_limit(layout: &Layout) -> u128 {
-    ((1 << 14) + SQUARES_FACTOR) * layout.most_squares()
+    layout.most_squares() << 14
 }
 
 /// The signed bits of an honest mixture's entries. A challenge's coefficients have a variance of 2.

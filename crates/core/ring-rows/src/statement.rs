@@ -58,6 +58,7 @@ impl Statement {
             + ITEM_BYTES * points
             + TESTS * TESTS * layout.projection_shape().entry_bytes
             + layout.mixture_shape().proof_bytes()
+            + layout.squares_shape().proof_bytes()
             + opening::proof_bytes(vectors)
     }
 }
@@ -76,6 +77,11 @@ impl Layout {
     /// The pad and the box for the projection of all values. A shape counts a row of slack, which they do not have.
     pub(crate) fn projection_shape(&self) -> Shape {
         Shape::new(Blinder::H, COLUMNS * self.bands(), LINES * self.blocks() - 1, self.most_squares())
+    }
+
+    /// The shape of a norm proof without rows, which shows that the values' squares leave some of `N²`.
+    pub(crate) fn squares_shape(&self) -> Shape {
+        Shape::new(Blinder::H, proofs::Layout::MIN_COLUMNS, 0, self.most_squares())
     }
 
     /// The shape of the mixture's norm proof.

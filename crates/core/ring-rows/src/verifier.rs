@@ -7,7 +7,7 @@ use wardround_proofs::parts::{Equations, Label, Point, Reader, Scalar, Share, TE
 use wardround_proofs::{self as proofs, FalseProof};
 
 use crate::folds::{ARITY, later_folds};
-use crate::key::{Key, SQUARES_FACTOR, mixture_limit};
+use crate::key::{Key, mixture_limit};
 use crate::layout::{COLUMNS, LINES, Layout, STEPS};
 use crate::opening::{self, Terms};
 use crate::relations::Public;
@@ -159,9 +159,12 @@ fn read_proof(
     // Step 4 mixes.
     public.draw_mixers(layout, &mut reader.challenges);
     let (mixture, [quotient]) = (reader.points(layout.blocks())?, reader.point_array()?);
-    let limit = Point::mul_base(&mixture_limit(layout).into()) - Scalar::from(SQUARES_FACTOR) * squares;
+    let limit = Point::mul_base(&mixture_limit(layout).into());
     let claim = Claim { rows: &mixture, weights: &vec![1; mixture.len()], limit };
     norm::verify(&layout.mixture_shape(), &claim, reader, equations)?;
+    let claim =
+        Claim { rows: &[], weights: &[], limit: Point::mul_base(&layout.most_squares().into()) - squares };
+    norm::verify(&layout.squares_shape(), &claim, reader, equations)?;
 
     // Step 5 opens.
     let equation = public.equation(layout, &Key::new(layout, context), &mut reader.challenges);

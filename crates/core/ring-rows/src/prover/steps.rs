@@ -16,7 +16,7 @@ use super::quotient::quotient;
 use crate::combine::combined;
 use crate::folds::{ARITY, Cells, PAIRS, later_folds};
 use crate::kernel::hash::Spectra;
-use crate::key::{Key, SQUARES_FACTOR, mixture_bits, mixture_limit};
+use crate::key::{Key, mixture_bits, mixture_limit};
 use crate::layout::{COLUMNS, DEGREE, LANES, LINES, Layout, STEPS, TILES_IN_VECTOR};
 use crate::opening::{Mask, Secret};
 use crate::relations::Public;
@@ -28,6 +28,7 @@ pub(super) struct Prepared {
     pad: Pad,
     mixture_offsets: Offsets,
     mixture_norm: norm::Prepared,
+    squares_norm: norm::Prepared,
 }
 
 /// What the prover knows.
@@ -69,6 +70,7 @@ impl Prepared {
             pad: Pad::new(engine, &layout.projection_shape(), rng),
             mixture_offsets: Offsets::new(engine, mixture_bits(layout), rng),
             mixture_norm: norm::Prepared::new(engine, layout.mixture_shape(), rng),
+            squares_norm: norm::Prepared::new(engine, layout.squares_shape(), rng),
         }
     }
 
@@ -79,7 +81,7 @@ impl Prepared {
         writer: &mut Writer,
         rng: &mut dyn CryptoRng,
     ) -> Result<(), Stopped> {
-        let Self { engine, mask, mut pad, mixture_offsets, mixture_norm } = self;
+        let Self { engine, mask, mut pad, mixture_offsets, mixture_norm, squares_norm } = self;
         let layout = witness.matrix.layout;
         let mut proof =
             Proof { witness, layout, mask, public: Public::default(), products: Vec::new(), writer, rng };
@@ -87,7 +89,8 @@ impl Prepared {
         let (projected, u) = proof.project(engine, &mut pad)?;
         let y = proof.fold(projected)?;
         let mixture = proof.mix(&mixture_offsets)?;
-        proof.bound(&mixture, squares, mixture_norm)?;
+        proof.bound_mixture(&mixture, mixture_norm)?;
+        proof.bound_squares(squares, squares_norm)?;
         proof.open(y, u, &mixture, &pad, squares.1);
         Ok(())
     }
@@ -209,13 +212,8 @@ impl Proof<'_> {
         })
     }
 
-    /// The rest of step 4, which is the other crate's norm proof.
-    fn bound(
-        &mut self,
-        mixture: &Mixture,
-        (squares, blinding): (u128, Scalar),
-        proof: norm::Prepared,
-    ) -> Result<(), Stopped> {
+    /// The mixture's norm proof in step 4.
+    fn bound_mixture(&mut self, mixture: &Mixture, proof: norm::Prepared) -> Result<(), Stopped> {
         let row = |index: usize| Row {
             index,
             run: 0,
@@ -238,9 +236,26 @@ impl Proof<'_> {
                 mixture.vectors.len(),
             )),
             blindings: &mixture.blindings,
-            unused: mixture_limit(self.layout)
-                .saturating_sub(used.fold(SQUARES_FACTOR * squares, u128::wrapping_add)),
-            limit_blinding: -Scalar::from(SQUARES_FACTOR) * blinding,
+            unused: mixture_limit(self.layout).saturating_sub(used.fold(0, u128::wrapping_add)),
+            limit_blinding: Scalar::ZERO,
+        };
+        proof.prove(self.writer, &witness, self.rng)
+    }
+
+    /// The end of step 4.
+    fn bound_squares(
+        &mut self,
+        (squares, blinding): (u128, Scalar),
+        proof: norm::Prepared,
+    ) -> Result<(), Stopped> {
+        let unused = self.layout.most_squares().saturating_sub(squares);
+        let witness = norm::Witness {
+            rows: &[],
+            values: &Vec::new(),
+            bounds: &[],
+            blindings: &[],
+            unused,
+            limit_blinding: -blinding,
         };
         proof.prove(self.writer, &witness, self.rng)
     }

@@ -118,7 +118,7 @@ fn a_flipped_bit_is_refused_in_every_message() {
         items(&[1, 1, TESTS]),
         vec![w],
         items(&[1, 1, 1, 1, 64, 1]),
-        vec![layout.mixture_shape().proof_bytes()],
+        vec![layout.mixture_shape().proof_bytes(), layout.squares_shape().proof_bytes()],
         items(&[1, 26, DEGREE, 1, 1]),
     ];
     let (bytes, mut places, mut first) = ([commitments, proof].concat(), Vec::new(), 0);

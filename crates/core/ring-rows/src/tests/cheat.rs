@@ -14,7 +14,7 @@ use super::round::{CONTEXT, rng, seeds, upload};
 use crate::Statement;
 use crate::combine::combined;
 use crate::folds::{ARITY, Cells, later_folds};
-use crate::key::{Key, SQUARES_FACTOR, mixture_limit};
+use crate::key::{Key, mixture_limit};
 use crate::layout::{COLUMNS, DEGREE, LANES, LINES, Layout, STEPS, TILES_IN_VECTOR};
 use crate::opening::{Mask, Secret};
 use crate::relations::Public;
@@ -313,8 +313,7 @@ impl Cheat<'_> {
             }
         };
         let integers = Vec::from_iter(vectors.iter().map(integer));
-        let used = integers.iter().map(|value| u128::from(value.unsigned_abs()).pow(2)).sum::<u128>()
-            + SQUARES_FACTOR * low_bits(squares) as u128;
+        let used = integers.iter().map(|value| u128::from(value.unsigned_abs()).pow(2)).sum::<u128>();
         let row = |index| Row {
             index,
             run: 0,
@@ -330,9 +329,14 @@ impl Cheat<'_> {
             bounds: &[],
             blindings: &Vec::from_iter(secrets.iter().map(|secret| secret.blinding)),
             unused: mixture_limit(self.layout).saturating_sub(used),
-            limit_blinding: -Scalar::from(SQUARES_FACTOR) * blinding,
+            limit_blinding: Scalar::ZERO,
         };
         let proof = norm::Prepared::new(Engine::fastest(), self.layout.mixture_shape(), &mut self.rng);
+        proof.prove(&mut self.writer, &witness, &mut self.rng).unwrap();
+        let unused = self.layout.most_squares().saturating_sub(low_bits(squares) as u128);
+        let witness =
+            norm::Witness { rows: &[], blindings: &[], unused, limit_blinding: -blinding, ..witness };
+        let proof = norm::Prepared::new(Engine::fastest(), self.layout.squares_shape(), &mut self.rng);
         proof.prove(&mut self.writer, &witness, &mut self.rng).unwrap();
         Mixed {
             vectors: secrets,

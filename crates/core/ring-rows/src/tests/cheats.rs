@@ -89,15 +89,15 @@ fn a_lie_in_any_other_message_is_refused() {
 }
 
 #[test]
-fn values_far_beyond_their_bits_are_refused_even_within_the_limit() {
+fn squares_beyond_what_the_values_bits_allow_are_refused_even_within_the_limit() {
     // The key's width counts on this. The squares of this layout may add up to 2^28.
     assert_eq!(
         verdict(&one_band(), &forge(&one_band(), &entries(&[(0, 0, 0, 0, 1 << 14)]), Lie::None, 1).0),
         Ok(())
     );
-    assert_refused(&one_band(), &entries(&[(0, 0, 0, 0, 1 << 17)]), [Lie::None]);
+    assert_refused(&one_band(), &entries(&[(0, 0, 0, 0, 1 << 14), (0, 0, 0, 1, 1)]), [Lie::None]);
     // An empty tile has no weight, so nothing else bounds it.
-    assert_refused(&one_band(), &entries(&[(0, 63, 0, 0, 1 << 17)]), [Lie::None]);
+    assert_refused(&one_band(), &entries(&[(0, 63, 0, 0, (1 << 14) + 1)]), [Lie::None]);
 }
 
 #[test]
