@@ -1973,6 +1973,7 @@ It read only the names in the ledger's `choosing.rs`, `test_votes.py` and `test_
 | `a_finished_training_is_repeated_also_when_the_retry_invites_other_sites` | Replaced by the two tests in `verdict/trainings.rs`. | They demand the same, and also count trainings that were under way. |
 | `near_misses`, `real_faults` and `soak` | They are again the files of release 0.5.0. | The simulator signs the cap, and knows `unattended`. |
 | `each_tensor_stays_accurate_through_jumps_of_scale_and_bad_trainers` | It demands that no training is repeated, where it demanded some. | A round that is repeated for its encoding now sends the same updates again. The test still demands such a round. |
+| `events_are_played_however_few_their_sites_but_a_delay_that_the_close_overtakes_is_not_run` | It plays with `inclusion = 0`, and also demands the root's revision. | It tests the simulator's report, and needs a close that leaves the giant behind. The closing rule rightly awaits a site with half the records for ten times the time to the quorum, so on a busy machine the giant was in time. |
 | `cold_restarts` with `--teams` | Its quorum is 3, not 9. | No safe system could reach 9 there. The run without `--teams` is unchanged. |
 
 ## The dashboard keeps to one study

@@ -15,6 +15,7 @@ The simulator counted only finished trainings as lost. So a restart that cancell
 Each is one run. The leader's death at the peak repeated none. It added about 2.2 s to a version of `short_rounds`, and 1.6 s to one of `every_gradient`, beside the neighbouring versions without a fault. Neither was played at full size.
 
 In `satellites --teams`, with a quarter of the model and links, all six versions counted every record. That includes the one in which the largest site restarted during its upload.
+**At full size it missed the goal in that last version,** which counted 78%. The other five counted every record. The machine's load was above 500, and the site's withdrawal came 38 s into a time box of 40 s, where it had come after 28 s. The leader did not let it back in. We think that a quiet machine would have left the time, and have not shown it.
 
 ## The soak
 

@@ -302,8 +302,9 @@ fn one_setting_lets_a_study_outlive_its_leader_on_a_network_with_round_trips_of_
 #[test]
 fn events_are_played_however_few_their_sites_but_a_delay_that_the_close_overtakes_is_not_run() {
     let run = tempfile::tempdir().unwrap();
-    let (output, report) =
-        play(&Path::new(SCENARIOS).join("near_misses.toml"), &["--keep".as_ref(), run.path()]);
+    // Otherwise the giant is awaited ten times as long as the quorum was, which on a busy machine is long enough for it.
+    let options = ["--keep".as_ref(), run.path(), "--set=inclusion=0".as_ref()];
+    let (output, report) = play(&Path::new(SCENARIOS).join("near_misses.toml"), &options);
     assert_eq!(report["violations"], serde_json::json!([]));
     assert_eq!(report["not_run"], serde_json::json!(["site_event[0]: its moment or its target never came"]));
     assert!(!output.status.success());
