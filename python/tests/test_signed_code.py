@@ -52,6 +52,7 @@ class Consortium(Mishaps):
             for name in "icu", "births":
                 (self.folder / f"records/{site}/{name}").mkdir(parents=True)
                 self.write(f"records/{site}/{name}/count", "10")
+            self.write(f"records/{site}/strokes.csv", "10")
             self.write_policy(site)
 
     def write_code(self, step: float, trainer: str = TRAINER) -> None:
@@ -61,9 +62,9 @@ class Consortium(Mishaps):
 
     def write_policy(self, site: str, more: str = "") -> None:
         records = self.folder / "records" / site
-        self.write(
-            f"{site}/policy.toml", f'{more}\n[data]\nicu = "{records}/icu"\nbirths = "{records}/births"'
-        )
+        names = {"icu": "icu", "births": "births", "strokes": "strokes.csv"}
+        entries = [f'{name} = "{records}/{path}"' for name, path in names.items()]
+        self.write(f"{site}/policy.toml", "\n".join([more, "[data]", *entries]))
 
     def serve(self, *sites: str, options: str = "--all", under=()) -> None:
         for site in sites or self.sites:
@@ -282,6 +283,9 @@ def succeeds(act):
     except OSError:
         return False
 work = os.environ["WORK"]
+def read_strokes():
+    if not open(work + "/../records/a/strokes.csv").read():
+        raise OSError("it is covered")
 acts = {
     "read its code": lambda: open("ward/step.py"),
     "read its records": lambda: open(os.environ["WARDROUND_DATA"] + "/count"),
@@ -293,6 +297,7 @@ acts = {
     "read the state": lambda: open("../activity.jsonl"),
     "read the key": lambda: open(work + "/../a/identity.key"),
     "read other records": lambda: open(os.environ["WARDROUND_DATA"] + "/../births/count"),
+    "read a file of records": read_strokes,
     "use the network": lambda: socket.socket().bind(("127.0.0.1", 0)),
 }
 with open(work + "/" + os.environ["WARDROUND_STUDY"], "w") as file:

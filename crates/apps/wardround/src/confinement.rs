@@ -184,8 +184,7 @@ pub fn folders_to_hide(kit: &Path, named: &[PathBuf], code: Option<&Path>) -> Re
 }
 
 fn real_path(folder: &Path) -> Result<PathBuf> {
-    let real = folder.canonicalize().ok().filter(|real| real.is_dir());
-    real.with_context(|| format!("cannot hide {} from the trainer: it is no folder", folder.display()))
+    folder.canonicalize().with_context(|| format!("cannot hide {} from the trainer", folder.display()))
 }
 
 /// Tries the confinement in a process of its own, since a system may allow the first steps and refuse a later one.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use tar::{Archive, Builder, EntryType, Header};
@@ -133,15 +133,26 @@ impl Code {
         Ok(())
     }
 
-    /// The first file that is missing from an [unpacked](Self::unpack) folder, or has other bytes there.
-    pub fn first_changed_in(&self, folder: &Path) -> Option<&str> {
+    /// The first file of an [unpacked](Self::unpack) folder that is missing, has other bytes, or has been added.
+    pub fn first_changed_in(&self, folder: &Path) -> Option<PathBuf> {
         let is_there = |path: &str, bytes: &Bytes| {
             let path = folder.join(path);
             let has_its_length =
                 path.metadata().is_ok_and(|it| it.is_file() && it.len() == bytes.len() as u64);
             has_its_length && fs::read(path).is_ok_and(|found| found == *bytes)
         };
-        self.files.iter().find(|(path, bytes)| !is_there(path, bytes)).map(|(path, _)| path.as_str())
+        let changed = self.files.iter().find(|(path, bytes)| !is_there(path, bytes));
+        // Python would import an added file in place of a library's.
+        let is_signed = |path: &Path| {
+            path.strip_prefix(folder)
+                .ok()
+                .and_then(Path::to_str)
+                .is_some_and(|it| self.files.contains_key(it))
+        };
+        let entries = ignore::WalkBuilder::new(folder).standard_filters(false).build().flatten();
+        let mut files = entries.filter(|it| !it.file_type().is_some_and(|kind| kind.is_dir()));
+        let added = || files.find(|it| !is_signed(it.path())).map(ignore::DirEntry::into_path);
+        changed.map(|(path, _)| folder.join(path)).or_else(added)
     }
 }
 

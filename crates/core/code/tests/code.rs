@@ -161,9 +161,14 @@ fn a_changed_byte_shows_in_the_archive_and_in_the_folder() {
     let mode = |name| folder.join(name).metadata().unwrap().permissions().mode() & 0o700;
     assert_eq!([mode("run"), mode("train.py"), mode(&long)], [0o500, 0o400, 0o400]);
     assert!(code.unpack(&folder).is_err());
+    for added in [folder.join("colorsys.py"), folder.join("é".repeat(60)).join(".hidden")] {
+        fs::write(&added, "").unwrap();
+        assert_eq!(code.first_changed_in(&folder), Some(added.clone()));
+        fs::remove_file(added).unwrap();
+    }
     fs::remove_file(folder.join("train.py")).unwrap();
     fs::write(folder.join("train.py"), "import word\n").unwrap();
-    assert_eq!(code.first_changed_in(&folder), Some("train.py"));
+    assert_eq!(code.first_changed_in(&folder), Some(folder.join("train.py")));
 }
 
 #[test]

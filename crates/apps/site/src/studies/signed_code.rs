@@ -44,8 +44,7 @@ impl SignedCode {
     pub fn check_unchanged(&self) -> Result<()> {
         let Some(file) = self.code.first_changed_in(&self.folder) else { return Ok(()) };
         let changed = anyhow!(
-            "{:?} has been changed, and is unpacked anew at the next start. To mend the code, ask the alliance for a revision",
-            self.folder.join(file)
+            "{file:?} has been changed or added, so the signed code is unpacked anew. Only a revision can change the code"
         );
         Err(changed.context(StartFailure::ChangedCode))
     }
@@ -74,8 +73,7 @@ pub fn surroundings(
     }
     // The hospital has agreed to the use of those records, and of no others.
     let records = records.map(|path| path.canonicalize()).transpose()?;
-    let others =
-        policy.data.values().filter_map(|path| path.canonicalize().ok()).filter(|path| path.is_dir());
+    let others = policy.data.values().filter_map(|path| path.canonicalize().ok());
     rules.hide.extend(others.filter(|other| records.as_ref().is_none_or(|own| !own.starts_with(other))));
     Ok((rules, variables))
 }

@@ -1,4 +1,4 @@
-//! Covers folders with empty ones, in a mount namespace that only the trainer is in.
+//! Covers folders and files with empty ones, in a mount namespace that only the trainer is in.
 
 use std::collections::BTreeSet;
 use std::os::fd::AsRawFd;
@@ -22,14 +22,15 @@ pub fn cover(hidden: &[&Path], readable: Option<&Path>) -> io::Result<()> {
     mount_change("/", MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC)?;
     let readable = readable.map(|path| fs::File::open(path).map(|folder| (path, folder))).transpose()?;
     // What is put into the first hidden folder lies below its cover in the end.
-    if let Some(&scratch) = hidden.first() {
+    if let Some(&scratch) = hidden.iter().find(|path| path.is_dir()) {
         mount_empty(scratch, MountFlags::empty())?;
         pin_parents(hidden, scratch)?;
         ssh_config.into_iter().for_each(|included| included.cover_with_copies(scratch));
     }
     hidden.iter().try_for_each(|folder| match &readable {
         Some((path, opened)) if path.starts_with(folder) => cover_all_but(folder, path, opened),
-        _ => mount_empty(folder, MountFlags::RDONLY),
+        _ if folder.is_dir() => mount_empty(folder, MountFlags::RDONLY),
+        _ => Ok(mount_bind("/dev/null", *folder)?),
     })
 }
 

@@ -21,7 +21,7 @@ pub async fn run(path: &Path, session: &Session, output: Output) -> Result<()> {
             path.display()
         )
     })?;
-    let study = charter.body.name.clone();
+    let (study, digest) = (charter.body.name.clone(), charter.body.terms_digest());
     let client = session.client()?.about(&study).through_a_majority();
     if let Some(code) = charter_file::read_code(path, &charter.body)? {
         client.keep_code(&charter, &revision.settings, &code).await?;
@@ -29,5 +29,7 @@ pub async fn run(path: &Path, session: &Session, output: Output) -> Result<()> {
     client.operate(&Operation::Steer { study: study.clone(), act: Steering::Revise(charter.into()) }).await?;
     let revision = client.status().await?.revision;
     let text = revision.as_ref().map(ToString::to_string).unwrap_or_default();
+    let text =
+        format!("{text}\nA hospital approves it with `wardround approve --study {study} --digest {digest}`.");
     output.print(json!({ "done": true, "study": study, "revision": revision }), text)
 }

@@ -225,6 +225,7 @@ fn condition(applied_entries: u64) -> Vec<u8> {
         nothing,
         nothing,
         false,
+        false,
         applied_entries,
         nothing,
         hung,
