@@ -50,6 +50,9 @@ class Rewrites:
     def note_given(self, name: str, array: NDArray[Any]) -> None:
         self._given[name] = weakref.ref(array)
 
+    def has_given(self) -> bool:
+        return bool(self._given)
+
     def compare_with(self, originals: Mapping[str, NDArray[Any]]) -> None:
         """Looks at a few pages of each array that the script still has."""
         given = {name: array() for name, array in list(self._given.items()) if name in originals}
@@ -125,8 +128,9 @@ class Received:
         return {name: copied(name, array) for name, array in self.model().tensors.items()}
 
     def note_changes(self) -> None:
-        self._rewrites.compare_with(self.model().tensors)
-        self.release()
+        if self._rewrites.has_given():
+            self._rewrites.compare_with(self.model().tensors)
+            self.release()
 
     def release(self) -> None:
         for group in self._groups:
