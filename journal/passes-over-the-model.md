@@ -33,7 +33,7 @@ We ran wardround's side of `bench/flare/compare.py` on 32 quiet cores, in turn w
 | That of an agent with its trainer, GB | 1.08, 1.08, 1.08 | 1.14, 1.07, 1.06 | |
 | 9 sites and a tiny model, ms | 74, 69, 71 | 72, 69, 62 | 0.97, which is noise |
 
-The processor time of a whole run did not change. **The round is still far from the 3 s that we want.** Encoding, proving and uploading take 4.3 s of it, and the way from the save to the trainer 0.95 s.
+The processor time of a whole run did not change: it was 791 to 857 s before, and 795 to 842 s now. **The round is still far from the 3 s that we want.** Encoding, proving and uploading take 4.3 s of it, and the way from the save to the trainer 0.95 s.
 
 ## Each change by itself
 
@@ -55,7 +55,7 @@ Each figure is the median of nine rounds, with their range. The first turn was t
 At a later version, a clash now costs the site a training that it does not send.
 
 **The trainer's copy.** `task.weights` maps a file privately, so that it takes memory only where the script changes it. A script that changed all of it paid for 99,600 page faults, or 0.36 s of processor time.
-A copy by NumPy and the change took 0.20 s and 27,000 faults, since the ends of each array lie outside its huge pages. One mapping for all tensors took 0.17 s and 2,500 faults. The copy's 0.11 s are part of the stage above.
+A copy by NumPy and the change took 0.20 s and 27,000 faults, since the ends of each array lie outside its huge pages. One mapping for all tensors took 0.17 s and 2,500 faults. The copy's 0.11 s count as training in the table.
 The package compares 16 pages of each large tensor when the task ends. It copies only those that differed in all, and only once the script has dropped them. So the first task gains nothing, and neither does a script that loads the weights into a network of its own.
 
 **A first model's values** are now checked on eight threads, by the command and by the node. We did not time that.
