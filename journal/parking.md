@@ -51,7 +51,7 @@ The machine was no quieter, with a load of 100 to 450 on 32 cores. So each pair 
 | 2 | 79.2, 87.4, 63.6 | 79.0, 87.5, 65.4 | 0.99 |
 | 3 | 75.8, 70.8, 65.7 | 75.4, 66.1, 78.5 | 0.96 |
 
-Eight of the nine rounds were within the goal, and one was 7% longer. No run aborted a round, or had the root sign anything. The load made every round up to half longer than its time box, which could hide a small difference. So the goal is met at this size, and not shown at the full one.
+Eight of the nine rounds were within the goal, and one was 7% longer. No run aborted a round, or had the root sign anything. The load made every round up to half longer than its time box, which could hide a small difference. So the goal is met at this size, and not shown at the full one. One run with teams at full size took 94.5, 73.1 and 79.1 s, and needed no operator either.
 **The price was in the records.** Teams counted 35 to 39% of them in the first version and 81 to 94% in the others, against 99% or more with teams of one.
 
 ## What remains

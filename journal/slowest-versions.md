@@ -17,6 +17,11 @@ Each is one run. The leader's death at the peak repeated none. It added about 2.
 In `satellites --teams`, with a quarter of the model and links, all six versions counted every record. That includes the one in which the largest site restarted during its upload.
 **At full size it missed the goal in that last version,** which counted 78%. The other five counted every record. The machine's load was above 500, and the site's withdrawal came 38 s into a time box of 40 s, where it had come after 28 s. The leader did not let it back in. We think that a quiet machine would have left the time, and have not shown it.
 
+In `platform`, at full size, the restart of a site that is in all 50 studies repeated 36 trainings, all of them its own.
+
+**Long uploads that [wait to share a sum](upload-memory.md) make a node's death dearer.** Twenty required sites sent 25 MB each to nodes with 2.5 Gbit/s, and the leader died just before the last upload ended. In one run each, the seal came 1.1 s later without that wait, and 2.1 s later with it, since six uploads were sent again.
+That is within the goal of 3 s. But up to 15 uploads may wait at a node. At 300 MB each, two such links would need about 7 s for them, so the goal is probably missed for 100M parameters. That was not run.
+
 ## The soak
 
 `every_moment.toml` saves 300 versions from six teams, and every third meets one of 24 faults. These are the seconds that a version took beyond its training.
