@@ -159,6 +159,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 ## Speed
 
 - [The prover against its roofline](proof-speed.md)
+- [Ring rows: a lattice hash under the commitments](ring-rows.md)
 - [The first version's figures](first-version.md)
 - [The targets up to release 0.3.0, met and missed](targets.md)
 - [Figures from before release 0.4.0](earlier-figures.md)

@@ -108,7 +108,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             commitments: &proven.commitments,
             proof: &proven.proof,
         };
-        let mut total = Total::new(&layout, context);
+        let mut total = Total::new(&layout, statement.rest().layout(), context);
         total.add(&times.of("ring rows: verify", |_| upload.verify())?)?;
         assert!(times.of("ring rows: verify ten", |_| verify_batch(&[upload; 10])).iter().all(Result::is_ok));
         times.of("ring rows: check the sum", |_| {

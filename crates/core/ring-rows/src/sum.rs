@@ -12,7 +12,7 @@ use fearless_simd::{Simd, dispatch};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use wardround_proofs::parts::{Blinder, Label, Point, Scalar, bases, dot, in_ranges, powers, public_sum};
-use wardround_proofs::{self as proofs, AddError, Seeds, Stopped};
+use wardround_proofs::{self as proofs, AddError, CheckedRange, Seeds, Stopped};
 
 use crate::combine::combined;
 use crate::kernel::combination::{Combination, DIGIT_BITS, DIGIT_TILES, Factor};
@@ -30,7 +30,7 @@ use crate::verifier::Verified;
 pub(crate) const EXACT_BLOCKS: usize = 64;
 pub(crate) const EXACT_LIMB_BITS: u32 = 16;
 
-/// The sum of the counted sites' commitments to their ring rows. The rest of the uploads has [its own](proofs::Total).
+/// The sum of the counted sites' commitments, to their ring rows and to the rest.
 #[derive(Clone)]
 pub struct Total {
     layout: Layout,
@@ -38,6 +38,7 @@ pub struct Total {
     /// The digest of each site's verified upload.
     sites: BTreeMap<u32, [u8; 32]>,
     rows: Vec<Point>,
+    rest: proofs::Total,
 }
 
 /// Why a sum must not be saved.
@@ -65,25 +66,30 @@ pub struct CheckedSum(proofs::CheckedSum);
 
 impl Total {
     /// The total of no sites.
-    pub fn new(layout: &Layout, context: [u8; 32]) -> Self {
+    pub fn new(layout: &Layout, rest: &proofs::Layout, context: [u8; 32]) -> Self {
+        let rest = proofs::Total::new(rest, context);
         Self {
             layout: layout.clone(),
             context,
             sites: BTreeMap::new(),
             rows: vec![Point::default(); layout.rows()],
+            rest,
         }
     }
 
     pub fn add(&mut self, upload: &Verified) -> Result<(), AddError> {
-        if (upload.context, upload.layout.digest()) != (self.context, self.layout.digest()) {
+        if upload.layout.digest() != self.layout.digest() {
             return Err(AddError::OtherRound);
         }
-        if self.sites.contains_key(&upload.ring_index()) {
-            return Err(AddError::Twice(upload.ring_index()));
-        }
+        self.rest.add(&upload.rest)?;
         self.sites.insert(upload.ring_index(), upload.digest);
         self.rows.iter_mut().zip(&upload.rows).for_each(|(sum, row)| *sum += row);
         Ok(())
+    }
+
+    /// The total of the same uploads' rest, which checks its own rows.
+    pub fn rest(&self) -> &proofs::Total {
+        &self.rest
     }
 
     /// Names the uploads that were added, in whatever order. Replicas can compare it.
@@ -150,18 +156,17 @@ impl Total {
         }
     }
 
-    /// The witness for the whole sum, if `checked` covers every band of this total and `rest` is of the same sites.
+    /// The witness for the whole sum, if `checked` covers every band of this total, and `rest` every row of its rest.
     pub fn checked_sum<'a>(
         &self,
         checked: impl IntoIterator<Item = &'a CheckedBands>,
-        rest: proofs::CheckedSum,
+        rest: impl IntoIterator<Item = &'a CheckedRange>,
     ) -> Option<CheckedSum> {
         let (digest, mut is_checked) = (self.digest(), vec![false; self.layout.bands()]);
         for some in checked.into_iter().filter(|some| some.total == digest) {
             is_checked.get_mut(some.bands.clone())?.fill(true);
         }
-        let is_same = *rest.context() == self.context && rest.counted().iter().eq(self.sites.keys());
-        (is_same && !is_checked.contains(&false)).then_some(CheckedSum(rest))
+        self.rest.checked_sum(rest).filter(|_| !is_checked.contains(&false)).map(CheckedSum)
     }
 }
 

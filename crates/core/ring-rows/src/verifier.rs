@@ -28,11 +28,10 @@ pub struct Upload<'a> {
 #[derive(Clone)]
 pub struct Verified {
     pub(crate) layout: Layout,
-    pub(crate) context: [u8; 32],
     /// A hash of the statement, the context, the ring index and all commitments.
     pub(crate) digest: [u8; 32],
     pub(crate) rows: Vec<Point>,
-    rest: proofs::Verified,
+    pub(crate) rest: proofs::Verified,
 }
 
 /// Verifies several uploads for less than each costs alone. The results are those of [`Upload::verify`], in order.
@@ -107,7 +106,6 @@ impl Upload<'_> {
     fn witness(&self, rows: Vec<Point>, rest: proofs::Verified) -> Verified {
         Verified {
             layout: self.statement.layout().clone(),
-            context: self.context,
             digest: self.hasher().finalize().into(),
             rows,
             rest,
@@ -184,11 +182,6 @@ fn read_proof(
 impl Verified {
     pub fn ring_index(&self) -> u32 {
         self.rest.ring_index()
-    }
-
-    /// The rest of the upload, for [its own total](proofs::Total).
-    pub fn rest(&self) -> &proofs::Verified {
-        &self.rest
     }
 }
 

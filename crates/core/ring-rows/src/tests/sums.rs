@@ -1,6 +1,6 @@
 //! Sums that open their commitments, and sums that do not.
 
-use wardround_proofs::{self as proofs, AddError, MAX_LIMIT, Seeds, Stopped};
+use wardround_proofs::{AddError, MAX_LIMIT, Seeds, Stopped};
 
 use super::round::*;
 use crate::*;
@@ -26,7 +26,7 @@ impl Round {
 
     /// The total of the first sites, and the words of their sum.
     fn total(&self, sites: usize) -> (Total, Vec<i32>) {
-        let mut total = Total::new(&self.layout, CONTEXT);
+        let mut total = Total::new(&self.layout, public(&self.layout, 0).rest().layout(), CONTEXT);
         self.uploads[..sites].iter().for_each(|upload| total.add(upload).unwrap());
         let word = |index: usize| self.values[..sites].iter().map(|values| values[index]).sum::<i32>() & 1023;
         (total, (0..self.values[0].len()).map(word).collect())
@@ -107,22 +107,35 @@ fn a_site_with_a_value_beyond_its_bits_has_a_true_proof_and_no_sum_with_it_opens
 }
 
 #[test]
-fn a_sum_is_checked_only_with_all_its_bands_and_the_rest_of_the_same_sites() {
+fn a_sum_is_checked_only_with_all_its_bands_and_the_rest_of_the_same_uploads() {
     let round = Round::new(|_| ());
-    let rest = |sites: usize, opened: &[Seeds]| {
-        let mut total = proofs::Total::new(public(&round.layout, 0).rest().layout(), CONTEXT);
-        round.uploads[..sites].iter().for_each(|upload| total.add(upload.rest()).unwrap());
-        total.checked_sum([total.check(0..1, vec![0; 2], opened, &mut rng(1)).unwrap().range()]).unwrap()
+    let rest = |total: &Total, words: [i64; 2]| {
+        total.rest().check(0..1, words.to_vec(), &all_opened(), &mut rng(1)).unwrap().range().clone()
     };
     let (mut total, words) = round.total(3);
     let [first, others] =
         [0..1, 1..3].map(|bands| total.check(bands, &words, &all_opened(), &mut rng(1)).unwrap());
-    assert!(total.checked_sum([&others, &first], rest(3, &all_opened())).is_some());
-    assert_eq!(total.checked_sum([&others], rest(3, &all_opened())), None);
-    let of_two = [0, 1].map(|site| opened(site).with_pair_mask(2, pair_seed(site, 2)));
-    assert_eq!(total.checked_sum([&others, &first], rest(2, &of_two)), None);
-    assert_eq!(round.total(2).0.checked_sum([&others, &first], rest(2, &of_two)), None);
+    let own_rest = rest(&total, [0; 2]);
+    assert!(total.checked_sum([&others, &first], [&own_rest]).is_some());
+    assert_eq!(
+        [total.checked_sum([&others], [&own_rest]), total.checked_sum([&others, &first], [])],
+        [None, None]
+    );
+
+    // The last site could spend its limit twice, if the rest of another upload of its own counted.
+    let statement = public(&round.layout, MAX_LIMIT);
+    let again = prove_with(prepare(&statement), 2, None, &vec![0; words.len()], [5, 0]).unwrap();
+    let mut other = round.total(2).0;
+    other.add(&upload(&statement, 2, &again).verify().unwrap()).unwrap();
+    let other_rest = rest(&other, [5, 0]);
+    assert_eq!(
+        [&total, &other].map(|total| total.checked_sum([&others, &first], [&other_rest])),
+        [None, None]
+    );
 
     assert_eq!(total.add(&round.uploads[1]), Err(AddError::Twice(1)));
-    assert_eq!(Total::new(&round.layout, [4; 32]).add(&round.uploads[1]), Err(AddError::OtherRound));
+    assert_eq!(
+        Total::new(&round.layout, statement.rest().layout(), [4; 32]).add(&round.uploads[1]),
+        Err(AddError::OtherRound)
+    );
 }

@@ -35,7 +35,7 @@ fn error_of_checked_sum(planned: f64) -> Result<f64, SumError> {
         proofs::Layout::new(&[vec![Run { values: 1, word_bits: 64, value_bits: 64, weight: 1 }]], 1).unwrap();
     let rounding = norm(pieces.iter().map(|it| it.weight as f64 * f64::from(it.values).sqrt()));
     let (mut total, mut words, mut opened) =
-        (Total::new(&layout, context), Words::zeros(width, len), Vec::new());
+        (Total::new(&layout, &rest, context), Words::zeros(width, len), Vec::new());
     for (site, (turned, weight)) in (0..).zip(&training.sites) {
         let most = (turned.squares(0) + turned.squares(1)).sqrt() / 3.0 / attempt.proof_unit() + rounding;
         let limits = Limits::Reported { classes: vec![(most * most) as u128], further: Vec::new() };
