@@ -5,6 +5,7 @@ mod bytes;
 mod cheat;
 mod cheats;
 mod collisions;
+mod excesses;
 mod kernels;
 mod knapsack;
 mod layout;
