@@ -34,7 +34,7 @@ The author's cheating provers had missed this because each told one small lie, a
 | The prover's transform had too little room, where a limb of the key had its greatest width. | Measured, below | The widest limbs are now shorter, and the specification gives a chance of about 2^−75 for the worst update. We did not measure again. |
 | `checked_sum` matched the rest of the uploads by ring index alone. | The ring rows of one upload and the rest of another, from one site, gave a checked sum at twice the squared limit. It takes a caller that mixes them up. | One total now holds both parts of each upload. |
 | A clamped value fails the check of every band, and a wrap fails only its own. So nodes learn that some single site had a value beyond its bits, even if the sum fits. | The crate's own tests of sums show both. | It remains, and the specification says so. |
-| A layout of many tiny pieces is dear to verify. | 65,536 values with alternating weights, and a proof of zeros, took 1 s and 110 MB on a busy machine. A layout may have eight times as many tiles. | It remains. The README says that a node must make the layout itself. |
+| A layout of many tiny pieces is dear to verify. | 65,536 values with alternating weights, and a proof of zeros, took 1 s and 110 MB on a busy machine. A layout could have eight times as many tiles. | A layout now has at most 256 bands, and the README says that a node must make it itself. |
 
 ### The room in the transform
 
