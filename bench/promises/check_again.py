@@ -72,7 +72,7 @@ def _has_cause(since: list[Row]) -> bool:
         or (reason == "recalibrate" and kinds["opened"])
         or reason in FAULTS_OF_UPDATES
         or any(line["site"] in sealed for line in withdrawals)
-        or max(failures.values(), default=0) >= 4
+        or max(failures.values(), default=0) >= 2
     )
 
 
