@@ -35,11 +35,13 @@ def _check_cheats(check: Check) -> None:
 def _check_reboots(check: Check) -> None:
     for row in check.record.rows("reboots"):
         current, site = check.rounds[row["study"], row["round"]], f"s{row['site']}"
-        own = {key: row[key] for key in ("study", "round", "site")}
-        trainings = sum(own.items() <= task.items() for task in check.record.rows("tasks"))
+        number = check.trainings.number[row["study"], row["round"]]
+        trainings = len(check.trainings.calls.get((row["study"], number, row["site"]), []))
         has_withdrawn = any(line["round"] == row["round"] for line in _lines(check, "withdrew", site))
         is_right = (row["site"] in current.counted) == row["has_proven"] != has_withdrawn
-        holds = is_right and trainings == 1 and "saved" in current.times
+        # Only a site that has lost its upload trains again, and may be let back in by a further attempt.
+        is_kept = "saved" in current.times or (has_withdrawn and current.reason == "site_returned")
+        holds = is_right and 1 <= trainings <= 1 + has_withdrawn and is_kept
         check.require("proofs.reboot_resumes_or_withdraws", holds, row, trainings)
 
 

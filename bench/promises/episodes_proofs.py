@@ -165,12 +165,11 @@ def reboot_after_the_words(stage: Stage, site: int, has_proven: bool) -> bool:
     stage.switch.cuts.clear()
     if is_in_between:
         stage.record.add("reboots", study="mean", site=site, round=number, has_proven=has_proven, t=now())
-    # If it trained again, it would now make another update.
-    stage.hold("mean", site, how="other")
+    stage.hold("mean", site, how="rebooting")
     start_on_one_core(stage, site)
     own = {"site": name, "round": number}
     stage.until("it resumes or withdraws", lambda: stage.lines("accepted", "withdrew", **own))
-    stage.release("mean", site, how="other")
+    stage.release("mean", site, how="rebooting")
     stage.release("mean", 0)
     expect_return(stage, site, "after a reboot between its words and its proof")
     stage.expect_progress("after the reboot")
