@@ -2036,3 +2036,10 @@ No test got a longer limit of time, a skip or fewer seeds, and no released sampl
 | `each_tensor_stays_accurate…`, `test_required_sites.py` and the other tests that count trainings | Yes. They demand the exact new counts. |
 | The restores that need a revision, the hung trainer, the reboots, the adapters and variances, the guides, the dashboard, 128 proposals, SCAFFOLD and the ResNet's six sites | Yes. Their faults and checks are the same, under the new rules. |
 | The encoder's `many_sites.rs`, `liveness.rs` and the migration's opened sum | Yes, and they close three gaps that the last reading found. The old seeds keep their draws. |
+
+## After the first whole run with sending again
+
+| Tests | Change | Why it is as strict |
+|---|---|---|
+| `test_scaffold_reaches_the_optimum_after_going_back…` | It supplies the sum `control_round` itself, which `scaffold.terms` no longer has | It plays the terms of release 0.5.0 as before, with the same faults and checks. Its first case is now named for that release, so it no longer plays today's terms, which only lack that sum. |
+| `test_scaffold_restarts.py` and `test_scaffold_upgrade.py` | Their stand-ins for a task have the new count of earlier trainings, at its default of 0 | No check changed. They play no aborted training. |

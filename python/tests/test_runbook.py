@@ -5,6 +5,7 @@ import json
 import re
 import shutil
 import signal
+import sys
 import urllib.error
 import urllib.request
 from collections.abc import Iterator
@@ -263,6 +264,24 @@ def test_the_quorum_is_lowered_for_a_site_that_is_gone(mishaps: Mishaps) -> None
     section.run("study abort-round", f"{mishaps.status()['round']} {KIT}")
     mishaps.wait_for_version(goal)
     assert_goes_on(mishaps, saved)
+
+
+def test_a_failing_site_is_named_until_its_trainer_is_mended(mishaps: Mishaps) -> None:
+    section = Section(mishaps, "SiteFailing")
+    saved = save_versions(mishaps)
+    trainer = (mishaps.folder / "train.py").read_text()
+    mishaps.end("c")
+    mishaps.write("train.py", "import a_misspelt_module")
+    mishaps.start_agents("c")
+    wait_for(lambda: "failing  c: " in section.run("status", KIT), "`status` to name the site")
+    assert re.search(r"^c .*trainer", section.run("roster list", KIT), re.M)
+    assert "a_misspelt_module" in mishaps.log("c")
+    doctor = section.line("doctor").removeprefix("wardround ")
+    run = mishaps.attempt(f"{doctor} --kit c --state c.state -- {sys.executable} train.py")
+    assert run.returncode == 1 and "a_misspelt_module" in run.stdout + run.stderr
+    mishaps.write("train.py", trainer)
+    assert_goes_on(mishaps, saved)
+    assert not mishaps.status()["failing_sites"]
 
 
 def test_a_revision_with_a_lower_max_samples_lets_lopsided_sites_go_on(mishaps: Mishaps) -> None:

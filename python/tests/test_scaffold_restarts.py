@@ -30,7 +30,7 @@ def versions(study: str, folder: Path, counted: Callable[[int], set[int]]) -> It
             task = SimpleNamespace(study=study, version=version, step=version, round=version + 1)
             task.sums, task.pooled, task.add = sums, pooled, sent.update
             task._adds_up_ranks, task._rank = False, 0
-            task.scoring = False
+            task.scoring, task._earlier_trainings = False, 0
             own, slope = model, CURVATURES[site] * (model - OPTIMA[site])
             shift = scaffold.correction(
                 task, slope, samples=SAMPLES[site], site=site, folder=folder / str(site)

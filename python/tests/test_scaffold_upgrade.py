@@ -19,7 +19,7 @@ def answer(folder, total=TOTAL, round=5, rank=0, step=4):
     sent, array = {}, {"shape": [5 if total is None else len(total)], "limit": 1e9}
     task = SimpleNamespace(study="a", version=step, step=step, round=round, add=sent.update)
     task._adds_up_ranks, task._rank = False, rank
-    task.scoring = False
+    task.scoring, task._earlier_trainings = False, 0
     task.sums = {"control": array, "control_change": array}
     task.pooled = None if total is None else Pooled(control=3 * total, control_change=0 * total)
     task.correction = scaffold.correction(task, [1.0], samples=10, site=0, folder=folder)
