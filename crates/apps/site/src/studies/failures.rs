@@ -16,6 +16,7 @@ use wardround_identity::{Approvals, Kit, Name};
 use wardround_protocol::release::Release;
 use wardround_protocol::{AgentReport, StartFailure};
 
+use super::listed_folders::HasAnAgent;
 use crate::agent::Stopped;
 
 /// How often a report is repeated. The study may have been started since, and the nodes keep reports only in memory.
@@ -97,8 +98,11 @@ impl Failures {
     }
 }
 
-/// `None` if the nodes would refuse the report, and know why.
+/// `None` if the study is another agent's to speak of, or if the nodes would refuse the report, and know why.
 fn cause_of(error: &anyhow::Error) -> Option<StartFailure> {
+    if error.is::<HasAnAgent>() {
+        return None;
+    }
     if let Some(&named) = error.downcast_ref() {
         return Some(named);
     }
