@@ -206,6 +206,28 @@ def test_a_revision_mends_code_that_never_started(consortium):
     assert consortium.moved("sepsis") == 0.25
 
 
+def test_agents_for_one_study_say_that_their_code_has_changed_before_they_exit(consortium):
+    consortium.open()
+    digest = consortium.launch("sepsis", rounds=1)
+    consortium.operate("study pause")
+    consortium.consent("sepsis", digest)
+    consortium.serve(options="--study sepsis")
+    wait_for(lambda: consortium.status()["sites_online"] == 3, "the sites")
+    for site in SITES:
+        (consortium.folder / f"{site}.state/.code/ward/step.py").unlink()
+    consortium.operate("study resume")
+    wait_for(lambda: all(map(consortium.has_exited, SITES)), "the agents to exit")
+    for node in 1, 2, 3:
+        expected = [{"site": site, "failure": {"start": {"cause": "changed_code"}}} for site in SITES]
+        line = f"status --replica {node}"
+        wait_for(
+            lambda line=line, expected=expected: consortium.operate(line)["failing_sites"] == expected, line
+        )
+    consortium.serve(options="--study sepsis")
+    consortium.reach("sepsis", 1)
+    assert consortium.moved("sepsis") == 0.125
+
+
 def test_a_changed_byte_is_refused_wherever_it_is_changed(consortium):
     consortium.open()
     consortium.describe("sepsis", rounds=1)

@@ -69,10 +69,13 @@ impl AgentReports {
         self.0.lock().iter().filter_map(tell).collect()
     }
 
-    pub fn hear(&self, news: &[AgentNews]) {
+    /// The peer told the ages at some time since it was `asked`. An agent's last poll may come just before its last report,
+    /// and at another node, so a failure wins in doubt. The next poll undoes that if it was wrong.
+    pub fn hear(&self, news: &[AgentNews], asked: Instant) {
         let (mut reports, now) = (self.0.lock(), Instant::now());
         for &AgentNews { site, study, release, failure, age_ms } in news {
-            let at = age_ms.and_then(|ms| now.checked_sub(Duration::from_millis(ms)));
+            let told = if failure.is_some() { now } else { asked };
+            let at = age_ms.and_then(|ms| told.checked_sub(Duration::from_millis(ms)));
             if reports.get(&(site, study)).is_none_or(|known| known.at < at) {
                 reports.insert((site, study), Heard { release, failure, at, is_from_the_agent: false });
             }
@@ -89,18 +92,36 @@ mod tests {
         let [first, second, restarted]: [AgentReports; 3] = Default::default();
         let study = Digest::of(b"study");
         first.note(0, Some(study), Release::this(), Some(StartFailure::Gpu));
-        second.hear(&first.news());
+        second.hear(&first.news(), Instant::now());
         tokio::time::advance(100 * NEWS_LASTS).await;
-        restarted.hear(&second.news());
+        restarted.hear(&second.news(), Instant::now());
         assert_eq!(restarted.failure(0, study), Some(StartFailure::Gpu));
 
         restarted.note(0, Some(study), Release([9, 8, 7]), None);
         let all = [&first, &second, &restarted];
         for _ in 0..3 {
-            all.iter().for_each(|from| all.iter().for_each(|to| to.hear(&from.news())));
+            all.iter().for_each(|from| all.iter().for_each(|to| to.hear(&from.news(), Instant::now())));
             tokio::time::advance(NEWS_LASTS).await;
             assert_eq!(all.map(|node| node.failure(0, study)), [None; 3]);
             assert_eq!(all.map(|node| node.release(0, None)), [Some(Release([9, 8, 7])); 3]);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_news_of_an_agents_last_poll_does_not_undo_its_last_report() {
+        let [polled, told, third]: [AgentReports; 3] = Default::default();
+        let study = Digest::of(b"study");
+        polled.note(0, Some(study), Release::this(), None);
+        tokio::time::advance(Duration::from_millis(10)).await;
+        told.note(0, Some(study), Release::this(), Some(StartFailure::ChangedCode));
+        let answers = [(&told, &third, 5), (&polled, &third, 90), (&polled, &told, 90), (&told, &polled, 5)];
+        for (from, to, delay_ms) in answers {
+            let asked = Instant::now();
+            tokio::time::advance(Duration::from_millis(20)).await;
+            let news = from.news();
+            tokio::time::advance(Duration::from_millis(delay_ms)).await;
+            to.hear(&news, asked);
+            assert_eq!(to.failure(0, study), Some(StartFailure::ChangedCode));
         }
     }
 }

@@ -256,7 +256,7 @@ impl Gossip {
                         Some(_) => self.failures.note_not_working(peer.id),
                     }
                     presence.seen_elsewhere(report.boot_id, &report.sites);
-                    presence.agents.hear(&report.agents);
+                    presence.agents.hear(&report.agents, began);
                     presence.rounds.hear(&report.rounds);
                     if self.peers.replicas_even_at_the_start().contains(&peer.id) {
                         self.peers.hear_revocations(peer.id, &report.revocations);
