@@ -24,7 +24,7 @@ None of these was timed, because nothing here is on a round's path. A healthy ag
 | When does a withdrawal clear? | When the site's upload is accepted or parked, or when it answered and a mate kept it out | At the next round without a withdrawal: a crashed trainer pauses for up to 16 s, so quick rounds end without it, and it would look healthy. Only at an accepted upload: a mended site would be blamed for as long as its mate fails. Now two failing mates may show in turn. |
 | Does the alert name the hospital? | Only with `--monitor-names-sites` | Always: that port asks for no credential, and promises to name no site. By default the alert has the study, the cause and the number of sites, and `status` has the names. |
 | How do nodes agree? | The latest call wins, by its age. A report that a node has from another node replaces nothing. | Passing ages on from node to node: each hop makes a report seem newer, so an old failure could come back after the recovery. Asking all nodes from the client, as `roster list` does for absences: the metrics could not. |
-| Which wins if a poll and a report are milliseconds apart? | The failure. A peer's news of a poll is dated from the question, and of a failure from the answer. | Dating both from the answer, as at first: the independent check changed an unpacked file, the agent reported that 10 to 50 ms after an invitation and exited, and `status` never showed it. News of its last poll is repeated for 3 s, and one slow answer made it seem the newer. A failure that wins wrongly is hidden while the site is online, and the next poll clears it. A poll that its own node reads only after the report still wins. |
+| Which wins if a poll and a report are milliseconds apart? | The failure. A peer's news of a poll is dated from the question, and of a failure from the answer. | Dating both from the answer, as at first: the independent check changed an unpacked file, the agent reported that 10 to 50 ms after an invitation and exited, and `status` never showed it. News of its last poll is repeated for 3 s, and one slow answer made it seem the newer. A failure that wins wrongly is hidden while the site is online, and the next poll clears it. A poll that its own node reads only after the report still wins. With the change, one run of that episode showed the cause. It still fails where it restarts all nodes after the agent has exited, since reports live only in memory. |
 
 ## A crafted model must not speak
 
