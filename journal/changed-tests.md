@@ -2043,3 +2043,8 @@ No test got a longer limit of time, a skip or fewer seeds, and no released sampl
 |---|---|---|
 | `test_scaffold_reaches_the_optimum_after_going_back…` | It supplies the sum `control_round` itself, which `scaffold.terms` no longer has | It plays the terms of release 0.5.0 as before, with the same faults and checks. Its first case is now named for that release, so it no longer plays today's terms, which only lack that sum. |
 | `test_scaffold_restarts.py` and `test_scaffold_upgrade.py` | Their stand-ins for a task have the new count of earlier trainings, at its default of 0 | No check changed. They play no aborted training. |
+## Counting the simulation's revisions
+
+| Test | Change | Why |
+|---|---|---|
+| `every_promise_holds_whatever_the_operator_does_during_a_storm` | The path "a revision in force" is reached at a `revised` line that exposes nobody. The seeds, the storms and the least count of five are the same. | It was reached only if some revision was in force at the instant of the operator's order, which also counted a restore's. A revision waits for the round's end, and that count fell to four. No promise had failed. |

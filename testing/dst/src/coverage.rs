@@ -41,6 +41,10 @@ impl Coverage {
                 self.reach(format!("convicted: {kind}"));
             }
             Event::Invited { training: Some(_), .. } => self.reach("round: updates sent again"),
+            // One that renews a restored study's teams exposes every site.
+            Event::Revised { exposed, .. } if exposed.is_empty() => {
+                self.reach("operator: a revision in force")
+            }
             Event::InquestOpened { .. } => self.reach("round: inquest opened"),
             Event::AggregatorBarred { false_sum: true, .. } => {
                 self.reach("aggregator: barred for a false sum")

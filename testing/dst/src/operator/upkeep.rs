@@ -138,11 +138,6 @@ async fn revise() {
         Steering::Revise(env.cast.root.sign(charter).into())
     })
     .await;
-    env::with(|env| {
-        if env.log.study().is_some_and(|study| study.charter.body.revision.is_some()) {
-            env.coverage.reach("operator: a revision in force");
-        }
-    });
 }
 
 /// A late copy of the order may stop the study at any time, so `end_pauses_and_waits` is what lets it go on.
