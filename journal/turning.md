@@ -81,6 +81,9 @@ The step from the saved state does keep the precision. A fall to 0.06 needs a me
 
 **An optimizer that magnifies errors about a thousandfold,** such as FedAdam with `beta2` = 0 and `tau` = 1e-6, can need more digits than the kept float32 has. We first answered that with ever finer units, and every few versions went wide for nothing. Now the tensor is named. In our test its error was still within `precision`.
 
+**A second reading,** of this entry and not of the code, would take neither of the first two as it stands. Today's gap is [a known issue](bug-cancelled-momentum.md), and turned pieces miss the promise at a tenth of the cancellation, so optimizers with a state should get the four bits.
+An unresolved step is outside today's promise only where its error is below the tensor's floor, which a tensor with a weight of zero hardly has. It needs a new exception in the manual, and the tensor's name in the `saved` line.
+
 **[The room for rounding](bug-rounding-room.md)** grows with the coarser units. We did not measure it.
 
 ## Speed
