@@ -2063,3 +2063,4 @@ The same model read these, and ran none of them.
 | The episodes `code_and_a_restore` and `changed_code` (not recorded above) | **Looser in part.** The first was split, so two restores in a row are no longer played with signed code. The second restarts an agent that has exited, but now also demands its cause, before and after all nodes restart. |
 | The trainer's stored messages (not recorded above) | They now ignore the key `cut_short` of released samples, which nothing reads. |
 | Ring rows, signed code's unpacked files and records, and the agents' reports | Stricter, or the same under new signatures. |
+| `a_site_that_does_not_send_again_stalls_the_study` | It plants its bug under the script `slow-resend`, where it searched up to 1,000 random storms. The bug and the promise are the same, and that script's own test passes without the bug. | It passed, but after 628 s on eight threads, since hardly any storm shows the bug. The script shows it in each of four seeds, in 5 s. |

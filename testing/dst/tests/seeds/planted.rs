@@ -84,7 +84,7 @@ fn secrets_that_serve_a_second_round_break_privacy() {
 
 #[test]
 fn a_site_that_does_not_send_again_stalls_the_study() {
-    assert_caught(Bug::NoResend, Promise::Progress);
+    assert_script_breaks(Script::SlowResend, Bug::NoResend, &[Promise::Progress]);
 }
 
 #[test]
