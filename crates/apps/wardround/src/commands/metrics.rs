@@ -7,11 +7,10 @@ use anyhow::{Result, ensure};
 use serde::Serialize;
 use serde_json::{Value, json};
 use wardround_audit::Logged;
-use wardround_client::Error;
 use wardround_identity::Name;
 use wardround_model::{Figure, Provenance, SiteMetrics, short_figure};
 use wardround_program::output::Output;
-use wardround_protocol::{Event, Refusal};
+use wardround_protocol::Event;
 
 use crate::commands::audit;
 use crate::session::StudySession;
@@ -27,11 +26,7 @@ pub struct Args {
 
 pub async fn run(Args { session }: Args, output: Output) -> Result<()> {
     let (study, client) = session.open().await?;
-    // This settles on a node that is no older than what the kit has been shown.
-    match client.status().await {
-        Ok(_) | Err(Error::Refused { reason: Refusal::NotInStudy, .. }) => {}
-        Err(error) => return Err(error.into()),
-    }
+    audit::settle(&client).await?;
     let (mut started, mut rows) = (None, Vec::new());
     let mut read = |line: &[u8]| {
         let Logged::Line(line) = Logged::read(line)? else { return Ok(()) };

@@ -4,6 +4,7 @@ pub mod alliance;
 pub mod approve;
 pub mod audit;
 pub mod budget;
+mod card;
 pub mod cluster;
 pub mod completions;
 pub mod confine;

@@ -1,4 +1,4 @@
-//! `wardround model`: lists and fetches saved versions.
+//! `wardround model`: lists, fetches and describes saved versions.
 
 use std::path::{Path, PathBuf};
 
@@ -12,6 +12,7 @@ use wardround_program::files::NewFile;
 use wardround_program::output::{self, Output};
 use wardround_protocol::{ListedVersion, Version};
 
+use super::card;
 use crate::model_file;
 use crate::pretrained::Original;
 use crate::session::StudySession;
@@ -41,6 +42,8 @@ pub enum Command {
         #[arg(long, value_name = "DIR")]
         like: Option<PathBuf>,
     },
+    /// Write a version's provenance as Markdown, from the verified audit log: its code, terms, hospitals, figures and privacy
+    Card(card::Args),
     /// Copy a version out of a node's data folder, checked against its hash. The node may be running or stopped
     Rescue {
         /// The node's data folder, which is only read
@@ -60,6 +63,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         Command::Get { session, version, best, out, like } => {
             get(session, version, best, out, like.as_deref().map(Original::at).transpose()?, output).await
         }
+        Command::Card(args) => card::run(args, output).await,
         Command::Rescue { data, hash, out } => {
             model_file::check_replaceable(&out, hash)?;
             rescue(&data, hash, &out, output)

@@ -195,7 +195,7 @@ fn describe_blur(patterns: &[String]) -> String {
 const NO_LOPSIDED_SUM: &str = "\n- No sum is opened in which one hospital has nine tenths of the weight, not counting the \
     second heaviest. The study then waits, and only the root can change the weights.";
 
-fn describe_risk(risk: Risk) -> &'static str {
+pub fn describe_risk(risk: Risk) -> &'static str {
     match risk {
         Risk::SameModel => {
             "The study may train on the same model as another study, such as a pilot. Anyone who reads both can then \

@@ -163,7 +163,7 @@ fn quoted(label: &str, line: &str) -> String {
 }
 
 /// Escapes control characters, marks of direction, combining marks, and all that prints as nothing or as a blank.
-fn visible(text: &str) -> String {
+pub fn visible(text: &str) -> String {
     let escaped = |character: char| match character {
         '"' | '\'' | '\\' => character.to_string(),
         // Unicode counts these fillers as letters, so a name in a program may have them.

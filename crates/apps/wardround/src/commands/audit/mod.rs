@@ -7,7 +7,8 @@ mod verify;
 use anyhow::Result;
 use wardround_program::output::Output;
 
-pub use self::download::each_line;
+pub use self::download::{download, each_line, settle};
+pub use self::verify::evidence_in;
 
 #[derive(clap::Subcommand)]
 pub enum Command {

@@ -34,11 +34,7 @@ pub fn run(Args { file, kit, root, against, waive_retired_keys }: Args, output: 
         Some(root) => (root, Evidence::default()),
         None => {
             let kit = Kit::load(kit.context("say which alliance to trust, with --kit DIR or --root KEY")?)?;
-            let mut evidence = Evidence::since_epoch(kit.epoch());
-            if kit.role() == Role::Site {
-                evidence.allow_withheld_lines();
-            }
-            (kit.root, evidence)
+            (kit.root, evidence_in(&kit))
         }
     };
     if waive_retired_keys {
@@ -78,6 +74,15 @@ pub fn run(Args { file, kit, root, against, waive_retired_keys }: Args, output: 
         ),
     }
     Ok(())
+}
+
+/// What a kit knows about the log: the newest cluster key, and whether lines may be withheld from its holder.
+pub fn evidence_in(kit: &Kit) -> Evidence {
+    let mut evidence = Evidence::since_epoch(kit.epoch());
+    if kit.role() == Role::Site {
+        evidence.allow_withheld_lines();
+    }
+    evidence
 }
 
 fn open(path: &Path) -> Result<BufReader<File>> {

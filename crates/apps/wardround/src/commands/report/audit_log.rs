@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{BufRead, BufReader, BufWriter, Seek, Write};
+use std::io::{BufRead, BufReader, Seek};
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -12,7 +12,7 @@ use wardround_identity::{Name, Time};
 use wardround_protocol::{AllianceEvent, Event};
 
 use super::account::Study;
-use crate::commands::audit::each_line;
+use crate::commands::audit;
 use crate::session::Session;
 
 #[derive(Serialize)]
@@ -68,9 +68,5 @@ pub async fn check(
 }
 
 async fn download(session: &Session) -> Result<File> {
-    let mut out = BufWriter::new(tempfile::tempfile()?);
-    each_line(&session.client()?, false, &mut |line| Ok(out.write_all(line)?)).await?;
-    let mut file = out.into_inner()?;
-    file.rewind()?;
-    Ok(file)
+    audit::download(&session.client()?).await
 }
