@@ -2064,3 +2064,16 @@ The same model read these, and ran none of them.
 | The trainer's stored messages (not recorded above) | They now ignore the key `cut_short` of released samples, which nothing reads. |
 | Ring rows, signed code's unpacked files and records, and the agents' reports | Stricter, or the same under new signatures. |
 | `a_site_that_does_not_send_again_stalls_the_study` | It plants its bug under the script `slow-resend`, where it searched up to 1,000 random storms. The bug and the promise are the same, and that script's own test passes without the bug. | It passed, but after 628 s on eight threads, since hardly any storm shows the bug. The script shows it in each of four seeds, in 5 s. |
+## The thirteenth independent check
+
+The second reading above covers its first commit. No second reader has checked the rest. No seed, workload or limit of progress changed.
+
+| Rule or episode | Change | As strict? |
+|---|---|---|
+| The five that were "looser without need" | Each team's weights are checked, and `heavy-changing-sites` is played. A hidden site is also solved for beside an exposed one. `status` must name the site that a team lacks. `revised` excuses only a wait for a site that the revision removes, and `stop --now` only the round in which it fell. A task that scores a rival is recorded, and must be for the best version. | Stricter |
+| `log.dated` | No line may be dated later than 5 s after the export, where it was 120 s after the episode's end. | It failed in three records, since the driver's own search took longer than that while the study ran on. The new bound is usually the tighter one. |
+| `proofs.reboot_resumes_or_withdraws` | A site that has withdrawn may train once more, and its round may end as `site_returned`. | **Looser, as getting back into a round needs.** One that has its proof on disk must still train once, and be counted in that round. |
+| `again.all_train_for_a_cause` | All may train again after a site's second failure, and not only its fourth. | Looser, since the product and its manual changed so. |
+| `kept.no_abort` | Without teams, it excuses `one_site_outweighs` if an invited site is away and the healthy ones are lopsided. | The new `heavy-changing-sites` failed without that. No older episode has such an abort. |
+| A repeated revocation after a restore | It needs no `revoked` line if the log has `still_revoked`, which now counts as a revocation in every rule. | Yes, and stricter for that site's later uploads. |
+| `changed-code` | An agent with `--study` may exit over changed code. | Its first form expected the agent to stay. The cause must be shown all the same. |
