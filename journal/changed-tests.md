@@ -2077,3 +2077,4 @@ The second reading above covers its first commit. No second reader has checked t
 | `kept.no_abort` | Without teams, it excuses `one_site_outweighs` if an invited site is away and the healthy ones are lopsided. | The new `heavy-changing-sites` failed without that. No older episode has such an abort. |
 | A repeated revocation after a restore | It needs no `revoked` line if the log has `still_revoked`, which now counts as a revocation in every rule. | Yes, and stricter for that site's later uploads. |
 | `changed-code` | An agent with `--study` may exit over changed code. | Its first form expected the agent to stay. The cause must be shown all the same. |
+| `code-and-a-restore` | Its second restore is now the episode `code-lost-in-a-restore`. | Both restores are still played, but not in a row. `restore.sites_stop` assumes that each site sees a new version before each restore, and failed for the three that had not yet approved. |
