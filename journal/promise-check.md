@@ -1,6 +1,6 @@
-# Twelve independent checks of the promises, on real processes
+# Thirteen independent checks of the promises, on real processes
 
-There have been twelve such checks. [The twelfth](#the-twelfth-check) has the latest verdict for each promise. This page begins with the first. [The second](#the-second-check) added several studies, differential privacy, separate machines and real power loss, and found one broken promise. [The third](#the-third-check) was made on the first release, and can be repeated.
+There have been thirteen such checks. [The thirteenth](#the-thirteenth-check) has the latest verdict for each promise. This page begins with the first. [The second](#the-second-check) added several studies, differential privacy, separate machines and real power loss, and found one broken promise. [The third](#the-third-check) was made on the first release, and can be repeated.
 
 The release build of commit 6d028b0 was checked against the project's requirements and documents. The driver and the checker were written from the documents, apart from
 the system and from `testing/checker`. Eight seeds were each run once, and none broke a promise that was checked.
@@ -963,10 +963,60 @@ Fifteen spoiled records for the new rules were each noticed, as were five for ru
 
 ### Faults of the twelfth check itself
 
-The first three are still in the driver.
+The thirteenth check mended the first three.
 
 - **`deleting-after-a-loss` could not be judged in its first run on the final commit.** The checker lacked its own copies of three versions that the rule had rightly deleted. Two were saved after it had gathered the copies. The third probably lost its file to a process id that was used twice. It was played once more, with the study paused before the gathering, and broke no rule.
 - **`backup-and-restore` fails two further rules.** The restore revokes the site again with a `still_revoked` line, but the driver looks for `revoked`, and so verifies against that site's lost receipts. Every other site's receipts verify.
 - **`key-rotation` fails its control.** A retired kit on an empty folder no longer founds a cluster, so it convinces nobody. The member that knew the new key did refuse it for that key.
 - Three new rules were first stricter than the manual, and were changed after they had failed. A float16 value may be off by a step and a half, and the runs showed 1.2. A site whose team was left out may keep newer local tensors. A `left_out` refusal needs no `left_out` line if a mate is missing.
 - The search for updates matched eight float16 values by chance, and now takes 64.
+
+## The thirteenth check
+
+This check adds [eight promises](../bench/promises/PROMISES.md#added-with-release-060), N126 to N133, and 17 episodes. They cover sending an update again, getting back into a round, signed code, failures by hospital, and teams after a restore. Its maker wrote none of the system and none of the fixes, and worked from the manual.
+Each call of a trainer now draws an update of its own, and records the draw. So a step, or a lost sum that `--validate` was shown, shows a retraining whatever the log's tags say.
+
+**On commit `3edb5ada`, the runs show seven promises broken, by three causes.** No step was wrong, no saved version was lost other than by a restore, and no sum left its teams or held a retraining. The worst error of a step was 8.1e-4.
+That commit had two timetables and 40 of the 135 episodes. Another 22 episodes ran only on earlier commits, and 73 not at all.
+
+| Verdict | Promises | Why, or how far |
+|---|---|---|
+| **Broken** | B6, B7, B13, R3 | [A restore from a backup withdraws what followed it](bug-every-copy-lost.md). They held apart from that. |
+| **Broken** | D15, R1 | In `false-words` an honest site is no longer invited. That looks like [the benched neighbour](bug-honest-neighbour-benched.md), as in the last check, but its standing was not recorded. |
+| **Broken** | N133 | An agent with `--study` exits over changed code. Once all nodes have restarted, `status` no longer shows why. The manual now admits that. Otherwise each cause was shown and cleared. |
+| Held | N126 to N132 | In 46 further attempts of the episodes, also beside an inquest, going back, a revision, noise, restores and lost disks. The timetables had 20 more. |
+| Held | B1 to B5, B9 to B12, B14, R2, R4, D1 to D12, D14, D21, D23 to D27, D34, D37 | D1 and D2 only for these updates. [Momentum that cancels](bug-cancelled-momentum.md) breaks them, and was not played. |
+| Held | N18 to N20, N29 to N32, N36 to N38, N42, N46, N47, N50, N58, N86, N115 to N118, N120 to N125 | N116 and N117 also with a revision of weights, and N116 and N36 with aggregators that take teams. |
+| Held in part | B8 | Only with teams, an honest coordinator and one study's own sums. No known leak was played. |
+| Held in part | B15, D16 | No episode played a known wait for an operator. The first two timetables below failed them on a crowded machine. |
+| Held in part | B16, D13, D18, D22, D28, D30, D33, D35, D36, D38, D39, N2, N39 to N41 | Only as far as these runs touch them. |
+| Held on `3ec9c87b` or `14f68759` only | D17, N21, N33, N34, N43, N119 | One or two episodes each |
+| Not checked | D19, D20, D29, D40, D41, N1, N3 to N15, N22 to N28, N35 | No hostile request, wrong clock, partition, damaged chunk or migration from 0.3.0 was played. |
+
+Nothing checks how much of the uploads a node holds in memory: no model had over four million values. Thin links had one episode, at 20 Mbit/s. The project's fuller list of promises was not gone through line by line.
+
+### What the thirteenth check found
+
+| Fault on `3ec9c87b` | Since then |
+|---|---|
+| **A file that was added to the unpacked code went unnoticed.** A reader of the code found it, and `added-code` then saved 94 versions with it under the signed digest. | No task ran with it on `14f68759` or on the final commit. |
+| **A changed unpacked file was never shown in `status`,** in both runs that looked. | It was shown on the final commit. It was also shown on `14f68759`, before the fix, so it was a race, and these runs do not prove the fix. |
+| An `invited` line leaves out `training`, where the manual says that a field without a value is null. | Not looked at again |
+
+### The runs of the thirteenth check
+
+All had an optimized debug build, on a machine with up to fifty times more work than cores. Each timetable had 22 faults drawn, and 42 to 52 faults of agents.
+
+| Commit | Run | Versions | Result |
+|---|---|---|---|
+| `3ec9c87b` | A timetable with teams and disk images, seed 1301, on four shared cores | 59 | **It failed `progress.goes_on`,** with up to 74 s to a first version. Its studies were started 30 to 47 s late. Every other rule held. |
+| `3ec9c87b` | A timetable with five replicas and `changing_sites`, seed 1302, on the same cores | 56 | **It failed `progress.goes_on`,** with gaps of up to 110 s. Changes of nodes fell behind the timetable, and nodes took 8 s or more to be ready after a restart. Every other rule held. |
+| `3ec9c87b`, `14f68759` | 68 runs of episodes, while the new ones were written | 3,161 | The faults above, the known ones, the three runs below, and [faults of the check](changed-tests.md#the-thirteenth-independent-check). Two more runs were broken off unjudged, to free the cores. |
+| **`3edb5ada`** | The same two timetables, on twelve shared cores | 219 and 267 | Every rule held. The longest gaps were 30 and 24 s. |
+| **`3edb5ada`** | The 17 new episodes and 23 older ones | 1,401 | 34 broke no rule. Six showed the three causes above. |
+
+**Three episodes on `3ec9c87b` failed `versions.served_by_all`, and the cause is not known.** They were `code-lost-in-a-restore`, `quick-rounds-of-five` and `frozen-of-five`. In all, 24 of their last downloads got no answer in time. Other replicas served each of those versions, and no node logged a fault.
+The failures fell within about three minutes, in which downloads from all three clusters crawled. That points to the machine, but does not prove it. Each was played once more with its seed on the final commit, and that rule held.
+
+The timetable's 37 spoiled records were each noticed, and so were 38 of the episodes' 154, which include one or more for each new rule. The others were not played. One more was missed, because another excuse covered its round, and was replaced.
+Two further faults of the check raised false alarms while it was written. The trainer's own source had the patient's record, so the search found it in the signed code on the nodes. And the search held up the switch, which cost a site two rounds.
