@@ -2087,3 +2087,9 @@ No seed or limit of progress changed.
 
 The second reader has read these changes too, and agrees with all but one. **`code-and-a-restore` is looser without need:** its workload was changed after a failure, where the assumption of `restore.sites_stop` could have been mended. That is not restored.
 The planted bug must still break the same promise, but its test no longer shows that random storms find it.
+
+## A patient's time on a crowded machine
+
+| Test | Change | Why |
+|---|---|---|
+| `test_a_patient_in_one_long_native_call_leaves_no_other_patient_out` | Each patient's limit, the time box and the least training time are all ten times as long. The slow patient still runs past the box, and the count is the same. | It failed once, at a load of about 1,000 on 32 cores. Half of the ordinary patients then took over 50 ms to start their process, and were rightly left out. The code that it tests had not changed. |

@@ -14,6 +14,7 @@ import study
 import wardround
 from alliance import NODES, SITES, SMALLEST_STUDY, command
 from cluster import TIMEOUT_S, wait_for
+from known_issue import known_issue, promise
 from mishaps import Mishaps
 from test_escapes import METHODS
 from test_hostile_trainers import CONFINED
@@ -479,3 +480,22 @@ def test_a_policy_can_demand_signed_code_and_a_stranger_to_the_study_cannot_fetc
             ask_at(f"127.0.0.1:{consortium.ports[1]}", consortium.folder / site, "GET", target).status
             == status
         )
+
+
+@known_issue("cause-is-forgotten")
+def test_the_cause_of_an_agents_exit_outlasts_a_restart_of_all_nodes(consortium):
+    consortium.open()
+    consortium.consent("sepsis", consortium.launch("sepsis"))
+    [archive] = consortium.folder.glob("a/signed-code/*.tar")
+    archive.write_bytes(archive.read_bytes().replace(b"0.125", b"0.126"))
+    consortium.serve("a", options="--study sepsis")
+    consortium.await_failure("sepsis", "a", "changed_code")
+    assert consortium.processes["a"].wait(60) == 1
+    for node in NODES:
+        consortium.processes[f"node-{node}"].kill()
+        consortium.processes[f"node-{node}"].wait()
+    for node in NODES:
+        consortium.start_node(node)
+    consortium.operate("cluster wait")
+    failing = [it["site"] for it in consortium.operate("status --study sepsis").get("failing_sites", [])]
+    promise("a" in failing, "the status no longer says why the hospital is out")

@@ -137,10 +137,10 @@ def test_a_patient_in_one_long_native_call_leaves_no_other_patient_out(model):
             return {"b": [0.1]}
         for task in wardround.connect(samples=51):
             deadline = time.monotonic() + task.time_left + 0.1
-            task.submit_gradients(["slow"] + ["other"] * 50, gradient, seconds_each=0.05)
+            task.submit_gradients(["slow"] + ["other"] * 50, gradient, seconds_each=0.5)
     """
     with Agent.running(script) as agent:
-        agent.give(model, time_left=4, privacy=TERMS | {"least_training_s": 4})
+        agent.give(model, time_left=40, privacy=TERMS | {"least_training_s": 40})
         clips = -agent.update()[0] * TERMS["max_samples"]
     assert clips >= 50 * 0.1 - 1
 
