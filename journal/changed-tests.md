@@ -2093,3 +2093,8 @@ The planted bug must still break the same promise, but its test no longer shows 
 | Test | Change | Why |
 |---|---|---|
 | `test_a_patient_in_one_long_native_call_leaves_no_other_patient_out` | Each patient's limit, the time box and the least training time are all ten times as long. The slow patient still runs past the box, and the count is the same. | It failed once, at a load of about 1,000 on 32 cores. Half of the ordinary patients then took over 50 ms to start their process, and were rightly left out. The code that it tests had not changed. |
+
+A second reader finds this test as strict as before. When the slow patient's process was never ended, both the old and the new form failed, with 0.1 clips where 4 are demanded. The new form passes on the unchanged code in a second.
+Both forms still pass if only the process's own alarm ends it, after 2 s. So neither shows that a patient is ended exactly at its limit, only that it is ended in time for the others. The test no longer demands that an ordinary patient finishes within 50 ms, which was not its subject.
+
+The count of revisions and the planted bug `no-resend` already have a second reader's verdicts above.
