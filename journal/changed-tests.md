@@ -2098,3 +2098,7 @@ A second reader finds this test as strict as before. When the slow patient's pro
 Both forms still pass if only the process's own alarm ends it, after 2 s. So neither shows that a patient is ended exactly at its limit, only that it is ended in time for the others. The test no longer demands that an ordinary patient finishes within 50 ms, which was not its subject.
 
 The count of revisions and the planted bug `no-resend` already have a second reader's verdicts above.
+
+## A study whose shares are in files
+
+`a_node_that_cannot_write_shares_stops_as_for_any_other_failed_write` invites one site more than a small round may have, so that its shares go to files. That limit rose from 60 to 100, so it now invites 101 and not 61. With 61 no node wrote a share, and the test failed. Its checks are the same. This change has had no second reader.

@@ -77,7 +77,7 @@ async fn a_node_that_cannot_write_shares_stops_as_for_any_other_failed_write() {
     // A study that invites fewer has its shares in the log.
     cluster
         .office
-        .write("study.toml", cluster.office.read("study.toml").replace("invite = 4", "invite = 61"));
+        .write("study.toml", cluster.office.read("study.toml").replace("invite = 4", "invite = 101"));
     let _agents = start_study(&cluster, "").await;
     let folders = [1, 2].map(|id| cluster.office.path(&format!("data-{id}/shares")));
     folders.iter().for_each(|folder| fs::rename(folder, folder.with_extension("moved")).unwrap());
