@@ -2101,4 +2101,4 @@ The count of revisions and the planted bug `no-resend` already have a second rea
 
 ## A study whose shares are in files
 
-`a_node_that_cannot_write_shares_stops_as_for_any_other_failed_write` invites one site more than a small round may have, so that its shares go to files. That limit rose from 60 to 100, so it now invites 101 and not 61. With 61 no node wrote a share, and the test failed. Its checks are the same. This change has had no second reader.
+`a_node_that_cannot_write_shares_stops_as_for_any_other_failed_write` invites one site more than a small round may have, so that its shares go to files. That limit rose from 60 to 100, so it now invites 101 and not 61. With 61 no node wrote a share, and the test failed. Its checks are the same. A second reader found it as strict.

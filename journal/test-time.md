@@ -54,3 +54,5 @@ One runner for both languages would pack better, but it would be our own code. I
 The build ended after 5.4 minutes and the installs after 6.6. The 1,632 Python tests then took 10.1 minutes, and the 2,608 Rust tests beside them 13.1. That much work needs 15.3 minutes of 32 cores, so a better schedule alone cannot reach 14. The seeds and the build must get cheaper.
 
 A profile of twelve seeds is flat. The curve's arithmetic takes about 13%, allocating and copying about 12%, and openraft's own checks of its state 4%. No one change there would save a minute of the whole run, so we made none. The Rust tests no longer wait for the Python packages.
+
+A fresh clone of `926366bf`, with 2,771 Rust and 1,669 Python tests, took 19 min 21 s and 500 minutes of processor time.
