@@ -2,24 +2,27 @@
 
 The simulator cannot shape or kill a node on another machine. So `prepare` takes the nodes' links and
 the leader's death out of the scenario. You limit the links yourself, and `node` runs one node and
-kills it if it leads at the scenario's moment.
+kills or pauses it if it leads at the scenario's moment.
 """
 
 import argparse
 import json
 import re
+import signal
 import subprocess
 import time
 from pathlib import Path
 
 import tomllib
 
+SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP}
+
 
 def prepare(program: str, folder: Path, scenario: Path, urls: list[str]) -> None:
     text = scenario.read_text()
     (fault,) = tomllib.loads(text)["coordinator_fault"]
-    if (fault["target"], fault["action"]) != ("leader", "kill") or "uploads:" not in fault["at"]:
-        raise SystemExit("the scenario must have one fault, which kills the leader at uploads:N")
+    if fault["target"] != "leader" or fault["action"] not in SIGNALS or "uploads:" not in fault["at"]:
+        raise SystemExit("the scenario must have one fault, which kills or pauses the leader at uploads:N")
     folder.mkdir()
     (folder / "fault.json").write_text(json.dumps(fault))
     text = re.sub(r"\[\[coordinator_fault\]\]\n(\w.*\n)*", "", text)
@@ -48,17 +51,21 @@ def run_node(program: str, folder: Path, node: int, data: str) -> None:
     # The next leader must not be killed too, so a node must have led before the moment came.
     led_before = False
     while process.poll() is None:
-        time.sleep(0.5 if led_before else 10)
+        time.sleep(0.25 if led_before else 2)
         status = status_of("--replica", str(node))
         leads = status.get("leader") == node and status["version"] == fault["round"] - 1
         if led_before and leads and status["accepted"] >= uploads:
-            process.kill()
-            print(f"killed node {node} at {time.time():.1f}, with {status['accepted']} uploads in")
+            process.send_signal(SIGNALS[fault["action"]])
+            moment = f"at {time.time():.2f}, with {status['accepted']} uploads in"
+            print(f"fault: {fault['action']} of node {node} {moment}", flush=True)
             # The simulator, too, heals every fault when the study ends, and then checks each node.
             back_at = time.monotonic() + fault["duration_s"]
             while time.monotonic() < back_at and not status_of().get("finished"):
                 time.sleep(1)
-            process = subprocess.Popen(command)
+            if fault["action"] == "pause":
+                process.send_signal(signal.SIGCONT)
+            else:
+                process = subprocess.Popen(command)
         led_before = leads and status["accepted"] < uploads
 
 
