@@ -159,6 +159,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 
 ## Speed
 
+- [Where the time goes at full size](where-the-time-goes.md)
 - [The prover against its roofline](proof-speed.md)
 - [Ring rows: a lattice hash under the commitments](ring-rows.md)
 - [The first version's figures](first-version.md)
