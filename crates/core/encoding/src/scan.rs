@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use rayon::prelude::*;
-use wardround_plan::Tensors;
+use wardround_plan::{Extent, Tensors};
 
 /// Values are read this many at a time, which stay in the cache. It is fixed, so that sums of floats keep their order.
 pub(crate) const CHUNK: usize = 4096;
@@ -44,16 +44,41 @@ impl Trained<'_> {
         len: usize,
         visit: impl Fn(&mut Chunk) -> T + Sync,
     ) -> Vec<T> {
+        self.scan_by(CHUNK, tensor, len, visit)
+    }
+
+    /// The same in chunks of another length.
+    pub(crate) fn scan_by<T: Send>(
+        self,
+        chunk_len: usize,
+        tensor: usize,
+        len: usize,
+        visit: impl Fn(&mut Chunk) -> T + Sync,
+    ) -> Vec<T> {
         let visit = |chunk: &mut Chunk, index: usize| {
-            self.load(tensor, index * CHUNK..len.min((index + 1) * CHUNK), chunk);
+            self.load(tensor, index * chunk_len..len.min((index + 1) * chunk_len), chunk);
             visit(chunk)
         };
-        let (indices, mut chunk) = (0..len.div_ceil(CHUNK), Chunk::default());
-        if indices.len() < 2 * CHUNKS_PER_THREAD {
+        let (indices, mut chunk) = (0..len.div_ceil(chunk_len), Chunk::default());
+        let per_thread = CHUNKS_PER_THREAD * CHUNK / chunk_len;
+        if indices.len() < 2 * per_thread {
             return indices.map(|index| visit(&mut chunk, index)).collect();
         }
-        indices.into_par_iter().with_min_len(CHUNKS_PER_THREAD).map_init(Chunk::default, visit).collect()
+        indices.into_par_iter().with_min_len(per_thread).map_init(Chunk::default, visit).collect()
     }
+}
+
+/// What `visit` makes of each tensor, in order. The tensors of a large model share the threads, so that many small ones take
+/// no longer than a few large ones.
+pub(crate) fn for_each_tensor<T: Send>(
+    extents: &[Extent],
+    visit: impl Fn(usize, &Extent) -> T + Sync,
+) -> Vec<T> {
+    let visit = |(tensor, extent)| visit(tensor, extent);
+    if extents.iter().map(|it| it.len).sum::<usize>() < 2 * CHUNKS_PER_THREAD * CHUNK {
+        return extents.iter().enumerate().map(visit).collect();
+    }
+    extents.par_iter().enumerate().map(visit).collect()
 }
 
 /// Cuts elements into chunks.

@@ -6,8 +6,8 @@ use std::fmt;
 use std::sync::Arc;
 
 use multiversion::multiversion;
+use wardround_plan::LIFT;
 use wardround_plan::classes::Class;
-use wardround_plan::{Format, LIFT, LIMIT_TOLERANCE};
 use wardround_words::{Stream, Width, Words};
 use zeroize::Zeroizing;
 
@@ -85,7 +85,7 @@ impl Encoding {
         if weight > heaviest {
             return Err(UpdateError::Weight { weight, heaviest });
         }
-        let (mut hasher, surveys) = self.check_and_hash_update(contribution)?;
+        let (mut hasher, surveys) = Survey::of_update(&self.terms, trained, contribution.seed)?;
         let noise_words = stream_of(&hasher);
         self.hash_units(weight, &mut hasher);
         let rounding_words = stream_of(&hasher);
@@ -138,32 +138,6 @@ impl Encoding {
     /// The upload that this encoding made of this very contribution before, without reading the update again.
     pub fn resume<'a>(&'a self, contribution: Contribution<'a>, measured: Arc<Measured>) -> Upload<'a> {
         Upload { encoding: self, contribution, measured }
-    }
-
-    /// The noise and the rounding must be secret, or a coordinator could take them off again. So their keys are hashes of
-    /// the update, and as secret as it is. The noise goes by nothing else, so no plan draws a second sample of it.
-    fn check_and_hash_update(
-        &self,
-        contribution: Contribution,
-    ) -> Result<(Zeroizing<blake3::Hasher>, Vec<Survey>), UpdateError> {
-        let mut hasher = Zeroizing::new(blake3::Hasher::new_derive_key("wardround encoding v1 dither"));
-        hasher.update(&contribution.seed.to_le_bytes());
-        let mut surveys = Vec::new();
-        for (tensor, extent) in self.terms.tensors.iter().enumerate() {
-            let look_at =
-                |chunk: &mut Chunk| (Survey::of(chunk, extent.format), peak_and_hash(chunk, extent.format));
-            let (parts, (peaks, hashes)): (Vec<_>, (Vec<_>, Vec<_>)) =
-                contribution.trained.scan(tensor, extent.len, look_at).into_iter().unzip();
-            surveys.push(parts.into_iter().fold(Survey::default(), Survey::and));
-            hasher.update(Zeroizing::new(hashes).as_flattened());
-            let largest = peak(&peaks);
-            if !largest.is_finite() {
-                return Err(UpdateError::NotFinite { tensor });
-            } else if largest > extent.limit * f64::from(LIMIT_TOLERANCE) {
-                return Err(UpdateError::BeyondLimit { tensor, largest });
-            }
-        }
-        Ok((hasher, surveys))
     }
 
     fn check_and_hash_sums(&self, sums: &[Vec<f64>], hasher: &mut blake3::Hasher) -> Result<(), UpdateError> {
@@ -294,23 +268,4 @@ fn nearest_to_rounding_up(values: &[f64], offsets: &[Random], scratch: &mut [f64
     let index_if_most =
         |(index, &nearness): (usize, &f64)| if nearness == most { index as u32 } else { u32::MAX };
     (most, scratch.iter().enumerate().map(index_if_most).fold(u32::MAX, u32::min) as usize)
-}
-
-/// Only a float64 tensor is hashed in float64, since hashing is most of this pass.
-#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
-fn peak_and_hash(chunk: &mut Chunk, format: Format) -> (f64, [u8; 32]) {
-    let (update, bytes) = (&chunk.update, &mut chunk.rooms[0]);
-    if format == Format::Float64 {
-        bytes.resize(8 * update.len(), 0);
-        bytes.as_chunks_mut().0.iter_mut().zip(update).for_each(|(it, value)| *it = value.to_le_bytes());
-    } else {
-        bytes.resize(4 * update.len(), 0);
-        bytes
-            .as_chunks_mut()
-            .0
-            .iter_mut()
-            .zip(update)
-            .for_each(|(it, &value)| *it = (value as f32).to_le_bytes());
-    }
-    (peak(update), blake3::hash(bytes).into())
 }
