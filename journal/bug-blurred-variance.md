@@ -16,3 +16,13 @@ Sparing these vectors would have sent the signs of a trained scale without noise
 **The tests** are `test_a_study_that_blurs_must_name_its_variances_and_then_gets_their_mean` and the next in [`test_batch_norm.py`](../python/tests/test_batch_norm.py).
 
 **The cost.** An element that loses more than half its value in one step has less noise.
+
+## A variance whose name shows nothing
+
+A variance that starts at zero, as a debiased average does, or that has no mean beside it, was still missed unless its name had `var`. The blur then took it below zero, and so did noise.
+
+Sites now narrow the blur in every tensor that has no negative value. That asks nothing of the user, and costs other tensors almost nothing: an element of zero is never narrowed, nor is a scale that keeps half its value.
+Noise cannot be narrowed, so signing asks about each vector without negative values that is not known to be trained.
+
+We left out one case: a vector of zeros with no other of its shape, in a file that declares no roles. It looks exactly like the `b` of every regression in NumPy, so asking would stop most such studies of 0.5.0. We know of no library that keeps a variance in that form.
+The tests are `a_tensor_without_negative_values_gets_none_from_the_blur_whatever_its_name` and `noise_asks_about_a_variance_whose_name_shows_nothing`, and both failed first.

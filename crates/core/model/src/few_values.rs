@@ -147,7 +147,8 @@ impl Blur<'_> {
 /// Added noise that is the same in two attempts would cancel in their difference, and leave the few values again. Here the
 /// noise cancels only where the value does too.
 ///
-/// In a buffer, which may be a kind of variance, the factor stays so near to 1 that no element is taken below zero.
+/// A buffer may be a kind of variance, and so may any tensor without negative values. There the factor stays so near to 1
+/// that no element is taken below zero.
 fn multiply(change: &mut Change, base: &Base, index: usize, key: &[u8; 32]) {
     let tensor = &base.layout().tensors()[index];
     let (name, mut olds) = (&tensor.name, vec![f64::INFINITY; PIECE.min(change.len())]);
@@ -158,9 +159,10 @@ fn multiply(change: &mut Change, base: &Base, index: usize, key: &[u8; 32]) {
         let (factor, new) = (LARGEST_FACTOR * (word as f64 / u64::MAX as f64), old + value);
         if (0.0..-value).contains(&new) { value - new * (factor - 1.0) } else { value * factor }
     };
+    let keeps_signs = tensor.needs_exact_elements() || tensor.is_buffer || base.all(tensor, |old| old >= 0.0);
     for first in (0..change.len()).step_by(PIECE) {
         random.fill(words.as_flattened_mut().as_flattened_mut());
-        if tensor.needs_exact_elements() || tensor.is_buffer {
+        if keeps_signs {
             base.read(index, first, &mut olds[..PIECE.min(change.len() - first)]);
         }
         match change {

@@ -97,6 +97,25 @@ impl Base {
         Ok(!self.noted_parameters()?.is_empty())
     }
 
+    /// The names of the vectors of this view that could be variances, going by their values alone: none is negative. Those
+    /// that are known to be trained are left out, which are all but the buffers if the study `names_its_buffers`. So is a
+    /// vector of zeros, such as a bias, unless it is a buffer or a mean of its shape may stand beside it.
+    pub fn unsigned_vectors(&self, names_its_buffers: bool) -> Result<Vec<&str>, BaseError> {
+        let (parameters, shapes) = (self.noted_parameters()?, vectors_by_shape(self.layout()));
+        let has_several = self.layout().real_tensors().count() > 1;
+        let is_open = |it: &Tensor| {
+            !(names_its_buffers || parameters.contains(&it.name) || has_telling_name(it))
+                && has_several
+                && (shapes[&it.shape] > 1 || !self.all(it, |value| value == 0.0))
+        };
+        let unsigned = (self.layout().real_tensors())
+            .filter(|it| is_vector(it) && !it.is_statistic() && it.noted.is_none())
+            .filter(|it| (it.is_buffer || is_open(it)) && self.all(it, |value| value >= 0.0));
+        let names = Vec::from_iter(unsigned.map(|it| it.name.as_str()));
+        self.check_reads()?;
+        Ok(names)
+    }
+
     /// The counters of batches that follow the variances of numbered layers. Their names do not show what they are.
     pub fn numbered_counters(&self) -> impl Iterator<Item = &Tensor> {
         let is_variance = |it: &&Tensor| it.needs_exact_elements() && it.noted.is_some() && !it.is_trained();
@@ -128,7 +147,7 @@ impl Base {
     }
 
     /// Whether every value of one of this model's tensors passes the test.
-    fn all(&self, tensor: &Tensor, test: impl Fn(f64) -> bool) -> bool {
+    pub(crate) fn all(&self, tensor: &Tensor, test: impl Fn(f64) -> bool) -> bool {
         let index = self.layout().position(&tensor.name).expect("the tensor is this model's");
         (0..tensor.elements()).step_by(PIECE).all(|first| {
             let mut values = vec![0.0; PIECE.min(tensor.elements() - first)];
@@ -259,10 +278,7 @@ fn large_tensors(layout: &Layout) -> impl Iterator<Item = &Tensor> {
 
 /// The statistics that a first model's shapes and values show, among the tensors whose names say nothing.
 fn find(model: &Base) -> BTreeMap<String, Statistic> {
-    let mut vectors_by_shape = BTreeMap::<_, usize>::new();
-    for tensor in model.layout().tensors().iter().filter(|tensor| is_vector(tensor)) {
-        *vectors_by_shape.entry(&tensor.shape).or_default() += 1;
-    }
+    let vectors_by_shape = vectors_by_shape(model.layout());
     let prefixes = model.layout().tensors().iter().map(|tensor| without_number(&tensor.name));
     let is_list = BTreeSet::from_iter(prefixes).len() == 1;
     let mut notes = BTreeMap::new();
@@ -286,6 +302,14 @@ fn find(model: &Base) -> BTreeMap<String, Statistic> {
         layer.scale.map(|scale| notes.remove(&scale.name));
     }
     notes
+}
+
+fn vectors_by_shape(layout: &Layout) -> BTreeMap<&Vec<usize>, usize> {
+    let mut counts = BTreeMap::new();
+    for tensor in layout.tensors().iter().filter(|tensor| is_vector(tensor)) {
+        *counts.entry(&tensor.shape).or_default() += 1;
+    }
+    counts
 }
 
 /// A layer of batch normalization in a list of tensors.

@@ -178,6 +178,15 @@ fn plus(values: &[f32], others: &[f32], times: f32) -> Vec<f32> {
 
 /// In every other site's update the two tensors cancel, so any difference in their noise is plain to see in the sum.
 #[test]
+fn a_tensor_without_negative_values_gets_none_from_the_blur_whatever_its_name() {
+    let old = vec![0.25; LEN];
+    let new = plus(&old, &signs(0.24, 0), 1.0);
+    let ([sent, _], blurred) = new_values_sent(&["*"], [([1, LEN], &old, &new), ([1, 1], &[0.0], &[0.0])]);
+    assert!(blurred.tensors == ["a"] && sent != new && sent.iter().all(|&it| it >= 0.0));
+    assert!(plus(&sent, &new, -1.0).iter().sum::<f32>().abs() < 0.002 * LEN as f32);
+}
+
+#[test]
 fn tensors_that_the_trainer_moves_alike_get_the_same_noise() {
     const SHAPE: [usize; 2] = [LEN / 100, 100];
     let rng = &mut SmallRng::seed_from_u64(0);

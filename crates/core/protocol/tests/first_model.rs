@@ -352,6 +352,21 @@ fn noise_asks_about_a_variance_that_starts_at_zero_or_has_no_mean() {
 }
 
 #[test]
+fn noise_asks_about_a_variance_whose_name_shows_nothing() {
+    let noise = "tied = {}\nprivacy = { unit = 'hospital', epsilon = 8, delta = 1e-6, clip = 1.0 }";
+    let sign = |tensors: &[_], notes: &[_], keys| sign_vectors(tensors, notes, &format!("{keys}\n{noise}"));
+    let averages = [("ema/first", 0.0), ("ema/second", 0.0), ("signed", -1.0), ("x.bias", 0.0)];
+    assert!(sign(&averages, &[], "").unwrap_err().contains(r#": ["ema/first", "ema/second"]."#));
+    assert!(sign(&averages, &[], "buffers = ['ema/s*']").unwrap_err().contains(r#": ["ema/second"]."#));
+    assert!(sign(&averages, &[("parameters", r#"["ema/first", "ema/second"]"#)], "").is_ok());
+    for keys in ["running_variances = []", "buffers = []", "local = ['ema/*']"] {
+        assert!(sign(&averages, &[], keys).is_ok(), "{keys}");
+    }
+    assert!(sign(&[("s", 0.0)], &[("buffers", r#"["s"]"#)], "").unwrap_err().contains(r#": ["s"]."#));
+    assert!(sign(&[("w", 0.0)], &[], "").is_ok());
+}
+
+#[test]
 fn noise_needs_the_running_variances_to_be_local_or_frozen() {
     let layer = [("bn.weight", 2.0), ("bn.running_mean", 0.0), ("bn.running_var", 1.0)];
     let noise = "privacy = { unit = 'hospital', epsilon = 8, delta = 1e-6, clip = 1.0 }";

@@ -1,6 +1,8 @@
 //! What a study file must say about its buffers and running statistics, because its result depends on that and the first
 //! model does not show it. Each refusal has the line to add.
 
+use std::collections::BTreeSet;
+
 use wardround_model::{Base, BaseError, Layout, Tensor};
 use wardround_privacy::Unit;
 
@@ -61,7 +63,7 @@ impl StudyFile {
         let Definition { charter, first_model, .. } = study;
         let averaged = first_model.clone().only(|tensor| charter.tensors.is_averaged(tensor));
         self.check_buffers(charter, &averaged, first_model.layout())?;
-        self.check_variances(charter, averaged.layout(), first_model.layout())?;
+        self.check_variances(charter, &averaged, first_model.layout())?;
         let as_saved = if self.runs.is_some() { self.of_run(1)?.first_model() } else { self.first_model() };
         let is_stated = as_saved?.states_its_statistics().map_err(Undeclared::from)?;
         Ok(self.check_guesses(charter, averaged.layout(), is_stated)?)
@@ -111,12 +113,12 @@ impl StudyFile {
     }
 
     /// Under the plain mean alone, a variance and any other vector take the same steps, so nothing needs saying.
-    fn check_variances(
-        &self,
-        charter: &Charter,
-        averaged: &Layout,
-        whole: &Layout,
-    ) -> Result<(), Undeclared> {
+    fn check_variances(&self, charter: &Charter, averaged: &Base, whole: &Layout) -> Result<(), Undeclared> {
+        // The blur takes no such vector below zero, but noise cannot depend on the values.
+        let asks_by_value = charter.privacy.is_some() && self.running_variances.is_none();
+        let by_value =
+            asks_by_value.then(|| averaged.unsigned_vectors(self.buffers.is_some())).transpose()?;
+        let averaged = averaged.layout();
         let means_of =
             |variances: &[&str]| Vec::from_iter(variances.iter().filter_map(|it| whole.likely_mean_of(it)));
         let owned = |names: &[&str]| Vec::from_iter(names.iter().map(|&name| name.to_owned()));
@@ -124,7 +126,8 @@ impl StudyFile {
             |name| whole.position(name).is_some_and(|at| charter.blur().may_apply_to(&whole.tensors()[at]));
         let is_at_risk = |&name: &_| charter.privacy.is_some() || may_be_blurred(name);
         let by_name = averaged.named_like_variances().filter(|_| self.running_variances.is_none());
-        let possible = Vec::from_iter(averaged.possible_variances().chain(by_name).filter(is_at_risk));
+        let possible = averaged.possible_variances().chain(by_name).chain(by_value.into_iter().flatten());
+        let possible = Vec::from_iter(BTreeSet::from_iter(possible.filter(is_at_risk)));
         if !possible.is_empty() {
             let variances =
                 Vec::from_iter(possible.iter().copied().filter(|it| whole.likely_mean_of(it).is_some()));
