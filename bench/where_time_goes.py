@@ -200,7 +200,7 @@ def durations(site: Site, until: float) -> dict[str, float]:
     return spent
 
 
-def show_sites(played: Round, until: float) -> None:
+def show_sites(played: Round, until: float, hosts: int) -> None:
     verified = sorted(
         (site for site in played.sites.values() if "Is verified" in site.finished),
         key=lambda site: site.finished["Is verified"],
@@ -226,6 +226,9 @@ def show_sites(played: Round, until: float) -> None:
     )
     troubled = sum(site.troubles > 0 for site in last)
     print(f"The last sites to be verified were {at_nodes}. {troubled} of them had a request fail.")
+    if hosts > 1:
+        by_host = Counter(int(site.name.removeprefix("site-")) % hosts for site in last)
+        print(f"They were on {len(by_host)} of {hosts} hosts, with {sorted(by_host.values())[::-1]} on each.")
     idle = played.times("Heard the seal")[0] - verified[-1].finished["Is verified"]
     print(
         f"The seal came {idle:.2f} s after the last of them. {len(played.dropouts)} sites were to drop out.\n"
@@ -244,6 +247,7 @@ def use_of(before: Fact, after: Fact) -> dict[str, float]:
     seconds = after["at"] - before["at"]
     cores = {state: (after["cores"][state] - count) for state, count in before["cores"].items()}
     total = sum(cores.values())
+    busy = total - cores["idle"] - cores["iowait"] - cores["steal"]
     own, kernel = (after[key] - before[key] for key in ("own_user", "own_system"))
 
     def growths(key: str, column: int) -> list[float]:
@@ -252,13 +256,13 @@ def use_of(before: Fact, after: Fact) -> dict[str, float]:
     return {
         "Computing": own / total,
         "Its system calls and page faults": kernel / total,
-        "The network's stack, tunnels and all else": 1
-        - (own + kernel + cores["idle"] + cores["iowait"]) / total,
+        "The network's stack, tunnels and all else": (busy - own - kernel) / total,
+        "Taken by other tenants": cores["steal"] / total,
         "Idle, awaiting the disk": cores["iowait"] / total,
         "Idle otherwise": cores["idle"] / total,
         "Disk busy": max(growths("disks", 1), default=0.0),
-        "MB/s in": max(growths("links", 0)) / 1e6,
-        "MB/s out": max(growths("links", 1)) / 1e6,
+        "MB/s in": sum(growths("links", 0)) / 1e6,
+        "MB/s out": sum(growths("links", 1)) / 1e6,
         "MB/s to disk": max(growths("disks", 0), default=0.0) / 1e6,
     }
 
@@ -293,12 +297,14 @@ def main() -> None:
     parser.add_argument(
         "--gbit", type=float, nargs=2, metavar=("IN", "OUT"), help="of all nodes' links together"
     )
+    parser.add_argument("--interface", default="lo", help="the one that carries the study's traffic")
     args = parser.parse_args()
     (record,) = args.folder.rglob("record.jsonl")
     played = read_round(sorted(read_lines(record), key=lambda fact: fact["at_us"]), args.round)
     meters = defaultdict(list)
     for path in sorted(args.folder.rglob("*.meter")):
-        meters[path.stem.partition("-")[0]].append(read_lines(path))
+        notes = [note | {"links": {"": note["links"][args.interface]}} for note in read_lines(path)]
+        meters[path.stem.partition("-")[0]].append(notes)
     meters.pop("runner", None)
     has_model = quantile(played.times("Has the model"), 0.9)
     most, sealed = quantile(played.times("Is verified"), 0.9), played.times("Heard the seal")[0]
@@ -311,7 +317,7 @@ def main() -> None:
     }
     show_limit(played, meters, args.gbit)
     show_phases(played, [path.read_text() for path in args.folder.rglob("node-*.log")])
-    show_sites(played, most)
+    show_sites(played, most, len(meters.get("host", [])))
     show_machines(played, meters, stretches)
 
 

@@ -5,3 +5,104 @@
 On one machine the 300 sites' proofs take all 32 cores, so that run cannot tell what holds a round when the nodes have cores and links of their own.
 With three nodes of 8 cores, under teams and with a tenth of the sites dropping out: which phase takes the time, what do the nodes do meanwhile, and who is last?
 Three nodes, a runner and sixteen hosts of 8 cores are the smallest fleet that can be compared with the runs of release 0.5.0. A host needs 400 MB for each site.
+
+## Before the new encoding and ring rows
+
+This is [`sites300_20m.toml`](../scenarios/sites300_20m.toml) with `--teams`, at `0a7c4b72`. It has 300 sites and 20M parameters, a tenth drop out, and nobody trains, so all of the time is ours.
+[The simulator's manual](../testing/sim/README.md#where-the-time-goes) has the commands. The machines were virtual AMD EPYCs with IFMA, 2 ms apart. Their traffic goes through tunnels that use their own cores, and other tenants took up to a third of some hosts.
+Both runs had no violation, no aborted round and no node that stepped aside.
+
+| Seconds | Version 1 | Version 2 | Version 3, with the fault | Version 4 |
+|---|--:|--:|--:|--:|
+| The leader is killed at 159 uploads, for 20 s | 41.6 | **33.0** | 34.8 | 35.1 |
+| The leader is frozen at 152 uploads, for 20 s | 38.5 | 35.2 | **47.8** | |
+
+The tables are of version 2 in the first run.
+
+### The limit
+
+**The round took 33.0 s, and the limit is 14.0 s.** With `iperf3` from 15 hosts at once, the three nodes together took in 11.7 Gbit/s and sent 17.9. No round can be shorter than its uploads at that speed, even if downloads and computing overlap with them perfectly.
+A node's disk wrote 0.35 GB/s. The last two rows are this program's work and no law of nature. Real hospitals would not share their cores as these do.
+
+| What | How it is counted | Seconds |
+|---|--:|--:|
+| The round |  | 32.99 |
+| Uploads at the speed of the nodes' links | 20.5 GB at 11.7 Gbit/s | 14.00 |
+| Downloads at the speed of the nodes' links | 9.7 GB at 17.9 Gbit/s | 4.33 |
+| The hosts' computing, spread evenly | 1452 CPU seconds on 128 cores | 11.34 |
+| The nodes' computing, spread evenly | 116 CPU seconds on 24 cores | 4.84 |
+
+### The phases
+
+"Machines" counts the sites or nodes that finished the phase. Of 300 sites, 21 fall silent after dealing and 9 in their upload, and they take 54 mates out with them.
+
+| Phase, in seconds from the invitation | Machines | First | Half | 90% | Last | Tail |
+|---|--:|--:|--:|--:|--:|--:|
+| Heard the invitation | 300 | 0.00 | 0.00 | 0.00 | 0.02 | 0.02 |
+| Has the model | 281 | 1.40 | 4.20 | 6.41 | 10.78 | 4.37 |
+| Has trained | 281 | 1.41 | 4.23 | 6.73 | 11.06 | 4.34 |
+| Has sent keys | 300 | 0.06 | 0.31 | 0.63 | 0.80 | 0.18 |
+| Has dealt shares | 300 | 1.14 | 2.29 | 2.36 | 2.74 | 0.38 |
+| Knows the cohort | 280 | 2.36 | 2.65 | 3.03 | 4.50 | 1.47 |
+| Has masked, and offers | 279 | 2.68 | 8.32 | 14.75 | 24.53 | 9.78 |
+| May send | 279 | 2.92 | 8.40 | 14.84 | 24.55 | 9.71 |
+| Has sent its last byte | 270 | 4.68 | 14.20 | 20.68 | 29.82 | 9.14 |
+| Is verified | 270 | 4.86 | 15.49 | 22.02 | 30.44 | 8.42 |
+| Has its receipt | 216 | 18.17 | 21.21 | 30.32 | 30.44 | 0.12 |
+| Heard the seal | 270 | 30.47 | 30.47 | 30.48 | 30.51 | 0.03 |
+| Has confirmed | 207 | 30.81 | 30.90 | 30.91 | 30.93 | 0.03 |
+| Has released mask keys | 207 | 30.93 | 31.08 | 31.08 | 31.09 | 0.00 |
+| Has released self seeds | 207 | 32.48 | 32.51 | 32.52 | 32.53 | 0.00 |
+| Heard of the end | 270 | 32.99 | 32.99 | 33.00 | 33.01 | 0.02 |
+| Node has its last upload | 3 | 28.91 | 29.12 | 30.09 | 30.09 | 0.00 |
+| Node has unmasked its rows | 3 | 32.59 | 32.61 | 32.62 | 32.62 | 0.00 |
+| Node has the step | 3 | 32.87 | 32.96 | 32.96 | 32.96 | 0.00 |
+| Node knows the version saved | 3 | 33.18 | 33.18 | 33.18 | 33.18 | 0.00 |
+
+| Request | Count | Median, s | Slowest 1%, s |
+|---|--:|--:|--:|
+| model | 321 | 4.01 | 9.92 |
+| keys | 300 | 0.23 | 0.69 |
+| deal | 300 | 1.46 | 1.93 |
+| confirm | 207 | 0.40 | 0.42 |
+| release | 414 | 0.05 | 0.18 |
+
+### What they did meanwhile
+
+The first table comes from each site's requests. The second comes from the kernel's counters, five times a second. Sending is not a state of a core, so it shows as system calls and the network's stack.
+
+| A site is | Share up to 22.0 s | Median site, s | The last 27 sites, s |
+|---|--:|--:|--:|
+| Waiting for the invitation | 0% | 0.00 | 0.00 |
+| Downloading and applying the model | 20% | 4.21 | 6.48 |
+| Training | 1% | 0.06 | 0.10 |
+| Waiting for the others' keys and shares | 0% | 0.00 | 0.00 |
+| Encoding and masking | 19% | 3.91 | 8.09 |
+| Waiting for room at a node | 1% | 0.12 | 0.08 |
+| Sending and proving | 25% | 5.32 | 7.19 |
+| Waiting for the node to verify | 4% | 0.55 | 1.62 |
+| Waiting for its team, and for the batch's copy | 25% | 7.61 | 0.00 |
+| Waiting for the other sites | 5% | 8.49 | 5.68 |
+
+| Shares of all cores | Computing | Its system calls and page faults | The network's stack, tunnels and all else | Taken by other tenants | Idle, awaiting the disk | Idle otherwise | Disk busy | MB/s in | MB/s out | MB/s to disk | Least and most busy |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Hosts, until 90% are verified | 49% | 4% | 3% | 14% | 0% | 29% | 0% | 28 | 62 | 0 | 48% to 92% |
+| Hosts, until 90% have the model | 41% | 6% | 6% | 18% | 0% | 29% | 1% | 92 | 31 | 0 | 61% to 84% |
+| Hosts, from there until 90% are verified | 53% | 4% | 2% | 13% | 0% | 29% | 0% | 1 | 74 | 0 | 42% to 95% |
+| Hosts, from there to the seal | 6% | 0% | 0% | 4% | 0% | 90% | 0% | 0 | 3 | 0 | 1% to 83% |
+| Hosts, from the seal to the end | 1% | 0% | 1% | 1% | 0% | 97% | 0% | 1 | 0 | 0 | 1% to 7% |
+| Nodes, until 90% are verified | 13% | 13% | 20% | 6% | 1% | 47% | 8% | 360 | 209 | 181 | 41% to 58% |
+| Nodes, until 90% have the model | 8% | 5% | 20% | 6% | 0% | 61% | 1% | 163 | 524 | 2 | 29% to 44% |
+| Nodes, from there until 90% are verified | 16% | 16% | 20% | 6% | 1% | 41% | 11% | 439 | 82 | 253 | 46% to 64% |
+| Nodes, from there to the seal | 5% | 3% | 5% | 5% | 2% | 79% | 11% | 64 | 48 | 286 | 9% to 24% |
+| Nodes, from the seal to the end | 60% | 3% | 3% | 2% | 2% | 29% | 19% | 19 | 43 | 216 | 58% to 78% |
+
+### Why the last were last
+
+- **Slower machines.** The last 27 sites were on 4 of the 16 hosts, and at all three nodes. They took twice as long as the median site to encode, and none had a request fail. During the tail of 8.4 s, one host was 83% busy while the nodes were 80% idle.
+  In the whole run other tenants took 454 and 297 CPU seconds from the two worst hosts, and about 50 from the median one. A team is as late as its last site, so the tail held a tenth of the receipts too.
+- **Downloads come first and share the link.** The median site had its model after 4.2 s, and in version 4 after 6.8 s. The nodes' incoming links are mostly idle until then.
+- **A fifth of the uploads are in vain.** The 54 mates of dropouts encode, prove and send for nothing.
+- **Removing the masks takes 2 s of the 2.5 after the seal,** with the nodes' cores 60% busy. Each of the 84 absent sites leaves a mask with each counted neighbour.
+- **The nodes write about one byte to disk for each uploaded byte,** at over half of their disks' speed. Nothing waits for that yet. Zeroing fresh pages is the largest entry of their profile, at a ninth of the busy time.
+- **The frozen leader cost 13 s.** Its sites left it when their polls of 6 s had run out, and their uploads 5 to 18 s after the freeze. The seal then waited 6 s more for dropouts that had polled it, and would have waited 9 s if it had not woken.
