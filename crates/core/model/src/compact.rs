@@ -14,23 +14,12 @@
 
 use std::ops::Range;
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
 use wardround_encoding::compact::{self, Damaged};
 
-use crate::header::pieces;
 use crate::unbiased::Seed;
-use crate::{DType, Header, Layout, Model, ModelError, Tensor, WriteRange};
-
-/// Applies a compact step to its parent's file in place, as the step's bytes arrive. It holds at most one piece.
-///
-/// A step that fits the model may still be false, so check the file against its hash afterwards.
-pub struct StepReader {
-    header: Header,
-    /// The start of a piece whose end has not come yet.
-    unread: Vec<u8>,
-    elements_left: usize,
-}
+use crate::{DType, Layout, Tensor};
 
 /// How a compact step holds one tensor.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -60,65 +49,6 @@ const WHOLE: u8 = 0;
 const ROUNDED: u8 = 1;
 const UNCHANGED: u8 = 2;
 const ROUNDED_WITH_SEED: u8 = 3;
-
-impl StepReader {
-    /// `header` is the parent's, in the [view of its averaged tensors](crate::TensorTerms::stepped_header).
-    pub fn new(header: Header) -> Self {
-        Self { elements_left: elements_in_step(header.layout()), header, unread: Vec::new() }
-    }
-
-    /// Takes the step's next bytes, however they are cut, and applies each piece that they complete.
-    pub fn feed<F: WriteRange>(&mut self, mut bytes: &[u8], file: &mut F) -> Result<(), F::Error> {
-        loop {
-            let head = self.unread.first_chunk().map(|head| Head::read(head, self.header.layout()));
-            let head = head.transpose().map_err(ModelError::from)?;
-            let missing = Head::LEN + head.as_ref().map_or(0, |head| head.body_len) - self.unread.len();
-            match head {
-                Some(head) if missing == 0 => self.apply(&head, file)?,
-                _ if bytes.is_empty() => return Ok(()),
-                _ => self.unread.put((&mut bytes).take(missing)),
-            }
-        }
-    }
-
-    /// Completes the file. It fails if the step has ended early.
-    pub fn finish<F: WriteRange>(self, file: &mut F) -> Result<(), F::Error> {
-        if self.elements_left > 0 || !self.unread.is_empty() {
-            return Err(ModelError::from(Damaged).into());
-        }
-        for (copy, source) in self.header.layout().ties() {
-            let [copy, source] = [copy, source].map(|tensor| pieces(self.header.bytes_of_tensor(tensor)));
-            for (to, from) in copy.zip(source) {
-                let values = file.read(from)?;
-                file.write(to.start, &values)?;
-            }
-        }
-        Ok(())
-    }
-
-    fn apply<F: WriteRange>(&mut self, head: &Head, file: &mut F) -> Result<(), F::Error> {
-        let left = self.elements_left.checked_sub(head.elements.len());
-        self.elements_left = left.ok_or(ModelError::from(Damaged))?;
-        let place = self.header.bytes_of(head.tensor, head.elements.clone());
-        let (dtype, mut values) =
-            (self.header.layout().tensors()[head.tensor].dtype, file.read(place.clone())?);
-        head.apply(&self.unread[Head::LEN..], dtype, &mut values).map_err(ModelError::from)?;
-        self.unread.clear();
-        file.write(place.start, &values)
-    }
-}
-
-impl Model {
-    /// What a [`StepReader`] makes of this file, in its own memory if nothing else shares that. It is `None` if `step` does
-    /// not fit this model.
-    pub fn after_compact_step(self, step: &[u8]) -> Option<Bytes> {
-        let (bytes, header) = self.into_parts();
-        let (mut file, mut reader) = (Vec::from(bytes), StepReader::new(header));
-        reader.feed(step, &mut &mut file[..]).ok()?;
-        reader.finish(&mut &mut file[..]).ok()?;
-        Some(file.into())
-    }
-}
 
 /// Each tensor's form, given the share of its norm by which its step may be rounded, and whether that makes a step worth
 /// downloading. If it would save too little, nothing is rounded.
@@ -182,6 +112,11 @@ impl Head {
         if fits { Ok(Self { tensor, elements: first..first + len, content, body_len }) } else { Err(Damaged) }
     }
 
+    /// Whether the piece is sound and leaves its elements as they are, so that they need not be read.
+    pub fn changes_nothing(&self) -> bool {
+        self.content == UNCHANGED && self.body_len == 0
+    }
+
     /// Turns the old bytes of the piece's elements into the new ones.
     pub fn apply(&self, mut body: &[u8], dtype: DType, values: &mut [u8]) -> Result<(), Damaged> {
         match self.content {
@@ -189,16 +124,17 @@ impl Head {
             ROUNDED | ROUNDED_WITH_SEED => {
                 let seed = (self.content == ROUNDED_WITH_SEED).then(|| body.try_get_u64_le().map(Seed));
                 let seed = seed.transpose().map_err(|_| Damaged)?;
-                let (mut change, mut old) = ([0.0; compact::BLOCK], Vec::new());
+                let (mut change, mut old) = ([0.0; compact::BLOCK], [0; size_of::<f64>() * compact::BLOCK]);
                 let firsts = self.elements.clone().step_by(compact::BLOCK);
                 for (block, first) in values.chunks_mut(compact::BLOCK * dtype.size()).zip(firsts) {
                     let change = &mut change[..block.len() / dtype.size()];
                     compact::read(&mut body, change)?;
-                    (*block).clone_into(&mut old);
+                    let old = &mut old[..block.len()];
+                    old.copy_from_slice(block);
                     if let Some(seed) = seed {
-                        dtype.round_without_bias(&old, change, first, seed);
+                        dtype.round_without_bias(old, change, first, seed);
                     }
-                    dtype.add(&old, change, block);
+                    dtype.add(old, change, block);
                 }
             }
             UNCHANGED => {}

@@ -11,30 +11,10 @@ pub trait ReadRange {
     fn read(&mut self, range: Range<usize>) -> Result<Vec<u8>, Self::Error>;
 }
 
-/// Overwrites ranges of a file, which keeps its length.
-pub trait WriteRange: ReadRange {
-    fn write(&mut self, start: usize, bytes: &[u8]) -> Result<(), Self::Error>;
-}
-
 impl ReadRange for &[u8] {
     type Error = ModelError;
 
     fn read(&mut self, range: Range<usize>) -> Result<Vec<u8>, ModelError> {
         Ok(self[range].to_vec())
-    }
-}
-
-impl ReadRange for &mut [u8] {
-    type Error = ModelError;
-
-    fn read(&mut self, range: Range<usize>) -> Result<Vec<u8>, ModelError> {
-        Ok(self[range].to_vec())
-    }
-}
-
-impl WriteRange for &mut [u8] {
-    fn write(&mut self, start: usize, bytes: &[u8]) -> Result<(), ModelError> {
-        self[start..][..bytes.len()].copy_from_slice(bytes);
-        Ok(())
     }
 }

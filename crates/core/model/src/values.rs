@@ -6,7 +6,7 @@ use std::ops::Range;
 use multiversion::multiversion;
 
 use crate::header::pieces;
-use crate::{Base, Header, Model, ReadRange, Stored, Tensor, hash_range, is_pooled};
+use crate::{Base, DType, Header, Model, ReadRange, Stored, Tensor, TreeHasher, is_pooled};
 
 /// The values that are converted at a time.
 const BLOCK: usize = 1024;
@@ -15,25 +15,53 @@ impl Base {
     /// A hash of the values as 32-bit floats, in the order of their tensors' names. It does not depend on the file's
     /// metadata or order, on the number formats, or on the sign of a zero. An opaque tensor counts by its bytes.
     pub fn hash_of_values(&self) -> io::Result<[u8; 32]> {
-        let mut hasher = blake3::Hasher::new_derive_key("wardround model values v1");
-        for (tensor, range) in self.tensors() {
-            let dtype = tensor.dtype;
-            if dtype.is_opaque() {
-                hash_range(&mut hasher, range, |offset, bytes| self.read_at(offset, bytes))?;
-                continue;
-            }
-            hash_range(&mut hasher, 0..4 * tensor.elements() as u64, |offset, floats| {
-                let floats = floats.as_chunks_mut().0;
-                let (mut stored, mut values) = (vec![0; floats.len() * dtype.size()], [0.0; BLOCK]);
-                self.read_at(range.start + offset / 4 * dtype.size() as u64, &mut stored)?;
-                for (stored, floats) in stored.chunks(BLOCK * dtype.size()).zip(floats.chunks_mut(BLOCK)) {
-                    dtype.read(stored, &mut values[..floats.len()]);
-                    narrow(&values, floats);
+        // Each tensor, with its start in the file and its place among the hashed bytes.
+        let mut end = 0;
+        let tensors = Vec::from_iter(self.tensors().map(|(tensor, range)| {
+            let len = if tensor.dtype.is_opaque() { tensor.byte_len() } else { 4 * tensor.elements() };
+            end += len as u64;
+            (tensor.dtype, range.start, end - len as u64..end)
+        }));
+        let mut hasher = TreeHasher::new_derive_key("wardround model values v1");
+        hasher.read_up_to(end, |mut offset, mut bytes| {
+            for (dtype, start, place) in &tensors[tensors.partition_point(|it| it.2.end <= offset)..] {
+                if bytes.is_empty() {
+                    break;
                 }
-                Ok(())
-            })?;
-        }
+                let len = (place.end - offset).min(bytes.len() as u64);
+                let own = bytes.split_off_mut(..len as usize).unwrap_or_default();
+                self.read_as_float32(*dtype, *start, offset - place.start, own)?;
+                offset += len;
+            }
+            Ok(())
+        })?;
         Ok(hasher.finalize().into())
+    }
+
+    /// Fills `bytes` from an `offset` in the float32 form of the tensor that begins at `start` in the file.
+    fn read_as_float32(&self, dtype: DType, start: u64, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        let skipped = (offset % 4) as usize;
+        if dtype.is_opaque() {
+            return self.read_at(start + offset, bytes);
+        } else if skipped > 0 || !bytes.len().is_multiple_of(4) {
+            // After an opaque tensor of an odd length, a block can begin or end within a float.
+            let mut whole = vec![0; (skipped + bytes.len()).next_multiple_of(4)];
+            self.read_as_float32(dtype, start, offset - skipped as u64, &mut whole)?;
+            bytes.copy_from_slice(&whole[skipped..][..bytes.len()]);
+            return Ok(());
+        } else if dtype == DType::F32 {
+            return self
+                .read_at(start + offset, bytes)
+                .map(|()| drop_signs_of_zeros(bytes.as_chunks_mut().0));
+        }
+        let floats = bytes.as_chunks_mut().0;
+        let (mut stored, mut values) = (vec![0; floats.len() * dtype.size()], [0.0; BLOCK]);
+        self.read_at(start + offset / 4 * dtype.size() as u64, &mut stored)?;
+        for (stored, floats) in stored.chunks(BLOCK * dtype.size()).zip(floats.chunks_mut(BLOCK)) {
+            dtype.read(stored, &mut values[..floats.len()]);
+            narrow(&values, floats);
+        }
+        Ok(())
     }
 }
 
@@ -132,9 +160,14 @@ fn narrow(values: &[f64], floats: &mut [[u8; 4]]) {
     floats.iter_mut().zip(values).for_each(|(float, &value)| *float = (value as f32 + 0.0).to_le_bytes());
 }
 
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
+fn drop_signs_of_zeros(floats: &mut [[u8; 4]]) {
+    floats.iter_mut().for_each(|float| *float = (f32::from_le_bytes(*float) + 0.0).to_le_bytes());
+}
+
 #[cfg(test)]
 mod tests {
-    use crate::{Base, DType, Model, Tensor};
+    use crate::{Base, DType, Model, Opaque, Tensor};
 
     /// A model with a long tensor that ends in `last`, and with a named sum if one is given.
     fn model(dtype: DType, len: usize, last: f64, sum: Option<f64>) -> Model {
@@ -168,6 +201,20 @@ mod tests {
             }
             assert_eq!(compare(&later, &model(DType::F32, 2, 1.0, their_sum)), (None, false));
         }
+    }
+
+    #[test]
+    fn an_opaque_tensor_of_an_odd_length_is_hashed_by_its_bytes_and_a_zero_without_its_sign() {
+        let values = Vec::from_iter((0..100_000).map(|index| -f64::from(index % 251)));
+        let tensor =
+            |name: &str, dtype: DType| (Tensor::new(name, [values.len()], dtype), dtype.bytes_of(&values));
+        let mut narrow = tensor("b", DType::F32);
+        let hashed = [vec![1, 2, 3], narrow.1.repeat(2)].concat();
+        narrow.1[..4].copy_from_slice(&(-0f32).to_le_bytes());
+        let opaque = (Tensor::new("a", [3], DType::Opaque(Opaque::F8E4M3)), vec![1, 2, 3]);
+        let empty = (Tensor::new("bb", [0], DType::F32), Vec::new());
+        let model = Model::from_tensors([opaque, narrow, empty, tensor("c", DType::F16)]).unwrap();
+        assert_eq!(model.hash_of_values(), blake3::derive_key("wardround model values v1", &hashed));
     }
 
     #[test]

@@ -114,14 +114,14 @@ proptest! {
     fn a_step_gives_the_same_file_however_its_bytes_arrive(seed: u64, longest in 1..40_000usize) {
         let (base, mut rng) = (model(&draw(1, 1.0)), StdRng::seed_from_u64(seed));
         let next = step(&base, Update::from_flat(base.layout(), &draw(2, 1e-3)), ERROR);
-        let (mut file, mut reader) = (base.bytes().to_vec(), StepReader::new(base.header().clone()));
+        let (file, mut reader) = (std::sync::RwLock::new(base.bytes().to_vec()), StepReader::new(base.header().clone()));
         let mut rest = &next.compact_step.unwrap()[..];
         while !rest.is_empty() {
             let bytes = rest.split_off(..rng.random_range(0..=longest.min(rest.len()))).unwrap();
-            reader.feed(bytes, &mut &mut file[..]).unwrap();
+            reader.feed(bytes, &file).unwrap();
         }
-        reader.finish(&mut &mut file[..]).unwrap();
-        prop_assert!(file == next.model);
+        reader.finish(&file).unwrap();
+        prop_assert!(file.into_inner().unwrap() == next.model);
     }
 
     #[test]

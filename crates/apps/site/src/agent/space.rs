@@ -4,12 +4,12 @@
 //! those files, so it uses memory if the disk lacks room. Whatever is read from them is checked against a version's hash.
 
 use std::io;
+use std::sync::RwLock;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-use parking_lot::RwLock;
 use tracing::warn;
 use wardround_disk::{Disk, File};
-use wardround_model::Stored;
+use wardround_model::{Rewritable, Stored};
 
 use crate::machine::Keeping;
 
@@ -18,7 +18,7 @@ use crate::machine::Keeping;
 pub struct Storage {
     /// A model or an upload of up to this many bytes is read from memory.
     pub most_in_memory: u64,
-    /// A download is stored whenever this many bytes have come.
+    /// A download is stored whenever this many bytes have come, and the bytes before them are stored.
     pub piece_bytes: usize,
     /// Writes no model and no upload. That spares a simulator whose sites share one disk up to twice the model for each site
     /// and round. It is off because the model then takes memory, and a reboot loses the round. See `journal/site-memory.md`.
@@ -103,7 +103,7 @@ impl Scratch {
     pub fn append(&self, bytes: &[u8]) -> io::Result<()> {
         match self {
             _ if bytes.is_empty() => {}
-            Self::Memory(held) => held.write().extend_from_slice(bytes),
+            Self::Memory(held) => held.write().unwrap().extend_from_slice(bytes),
             Self::File(file, len) => {
                 file.write_at(len.load(SeqCst), bytes)?;
                 len.fetch_add(bytes.len() as u64, SeqCst);
@@ -115,12 +115,12 @@ impl Scratch {
     pub fn sync(&self) -> io::Result<()> {
         self.file().map_or(Ok(()), File::sync)
     }
+}
 
-    pub fn overwrite(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+impl Rewritable for Scratch {
+    fn overwrite(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         match self {
-            Self::Memory(held) => {
-                io::Write::write_all(&mut held.write().get_mut(offset as usize..).unwrap_or_default(), bytes)
-            }
+            Self::Memory(held) => held.overwrite(offset, bytes),
             Self::File(file, _) => file.write_at(offset, bytes),
         }
     }
@@ -129,7 +129,7 @@ impl Scratch {
 impl Stored for Scratch {
     fn size(&self) -> u64 {
         match self {
-            Self::Memory(held) => held.read().len() as u64,
+            Self::Memory(held) => held.size(),
             Self::File(_, len) => len.load(SeqCst),
         }
     }
@@ -137,9 +137,7 @@ impl Stored for Scratch {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         match self {
             _ if buffer.is_empty() => Ok(()),
-            Self::Memory(held) => {
-                io::Read::read_exact(&mut held.read().get(offset as usize..).unwrap_or_default(), buffer)
-            }
+            Self::Memory(held) => held.read_at(offset, buffer),
             Self::File(file, _) => file.read_at(offset, buffer),
         }
     }

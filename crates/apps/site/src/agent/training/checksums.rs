@@ -3,7 +3,8 @@
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use wardround_model::Stored;
+use parking_lot::Mutex;
+use wardround_model::{Stored, TreeHasher};
 
 /// A checksum of each piece of a file, against which every later read is checked.
 pub struct Checksums {
@@ -12,17 +13,19 @@ pub struct Checksums {
 }
 
 /// A frozen base of 64 GiB has 4 MB of checksums.
-const PIECE_BYTES: u64 = 256 << 10;
+const PIECE_BYTES: u64 = TreeHasher::BLOCK_BYTES;
 
 impl Checksums {
     /// Reads the whole file, and returns `None` unless it has this hash.
     pub fn of(file: &impl Stored, hash: blake3::Hash) -> io::Result<Option<Self>> {
-        let (mut hasher, mut of_pieces) = (blake3::Hasher::new(), Vec::new());
-        for index in 0..file.size().div_ceil(PIECE_BYTES) {
-            let piece = read_piece(file, index)?;
-            hasher.update(&piece);
-            of_pieces.push(checksum(&piece));
-        }
+        let of_pieces = Mutex::new(vec![0; file.size().div_ceil(PIECE_BYTES) as usize]);
+        let mut hasher = TreeHasher::default();
+        hasher.read_up_to(file.size(), |offset, piece| {
+            let sum = file.read_at(offset, piece).map(|()| checksum(piece))?;
+            of_pieces.lock()[(offset / PIECE_BYTES) as usize] = sum;
+            Ok(())
+        })?;
+        let of_pieces = of_pieces.into_inner();
         Ok((hasher.finalize() == hash).then_some(Self { of_pieces, has_met_damage: false.into() }))
     }
 

@@ -2,10 +2,12 @@
 //! of a large model also goes on after a reboot.
 
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::{Fuse, FusedFuture};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::{Mutex, watch};
 use tracing::warn;
 use wardround_client::Error;
@@ -38,6 +40,10 @@ pub type Progress = watch::Sender<f64>;
 
 /// The inner error is the site's own, and no node's.
 type Stoppable<T> = Result<io::Result<T>, Stopped>;
+
+/// While bytes are being stored, at most this many pieces more are taken from the network. If the network is the faster,
+/// batches grow to that size, which keeps several cores busy.
+const MOST_WAITING_PIECES: usize = 6;
 
 impl Download {
     pub(in crate::agent) fn new(space: Space) -> Self {
@@ -217,25 +223,41 @@ impl<'a> Fetching<'a> {
             }
             pieces => pieces?,
         };
-        let mut offset = query.offset;
+        let way = self.way.lock().await;
+        let likely_bytes = if query.compact { way.file.changing_bytes() / 2 } else { way.file.version.bytes };
+        let (arrived, mut offset, mut storing) =
+            (way.arrived.clone(), query.offset, pin!(Fuse::terminated()));
+        drop(way);
+        // The bytes that have come since the last batch began.
+        let mut waiting = 0;
+        let mut end: Option<Result<(), Error>> = None;
         // Reading to the end lets the connection be used again.
         let taken = loop {
-            let mut way = self.way.lock().await;
-            let Some(piece) = pieces.try_next().await? else {
-                drop(way);
-                break self.with_way(Way::end_transfer).await;
-            };
-            way.arrived.extend_from_slice(&piece);
-            offset += piece.len() as u64;
-            activity.reached(offset);
-            let likely_bytes =
-                if query.compact { way.file.changing_bytes() / 2 } else { way.file.version.bytes };
-            self.progress.send_replace(offset as f64 / likely_bytes.max(1) as f64);
-            if way.arrived.len() >= self.piece_bytes {
-                drop(way);
-                match self.with_way(Way::store).await {
+            if storing.is_terminated() {
+                if let Some(end) = end.take() {
+                    end?;
+                    break self.with_way(Way::end_transfer).await;
+                } else if waiting >= self.piece_bytes {
+                    waiting = 0;
+                    storing.set(self.with_way(Way::store).fuse());
+                }
+            }
+            tokio::select! {
+                biased;
+                stored = &mut storing => match stored {
                     Ok(Taken::Stored) => {}
                     other => break other,
+                },
+                piece = pieces.try_next(), if end.is_none() && waiting < MOST_WAITING_PIECES * self.piece_bytes => {
+                    match piece {
+                        Ok(Some(piece)) => {
+                            arrived.lock().extend_from_slice(&piece);
+                            (waiting, offset) = (waiting + piece.len(), offset + piece.len() as u64);
+                            activity.reached(offset);
+                            self.progress.send_replace(offset as f64 / likely_bytes.max(1) as f64);
+                        }
+                        last => end = Some(last.map(drop)),
+                    }
                 }
             }
         };

@@ -4,11 +4,10 @@
 //! version, so it is downloaded, stored and hashed once, and each later read is checked piece by piece. The rest is in `model-N`, and a compact step changes it in place.
 
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 
 use wardround_identity::Digest;
-use wardround_model::{BaseError, ReadRange, Stored, WriteRange, hash_range};
+use wardround_model::{Rewritable, Stored, TreeHasher};
 use wardround_protocol::Version;
 
 use super::checksums::Checksums;
@@ -19,9 +18,9 @@ pub struct ModelFile {
     space: Space,
     parts: Parts,
     /// It has had the file's start, or nothing since the file was opened or changed.
-    hasher: blake3::Hasher,
+    hasher: TreeHasher,
     /// That hasher as it was at the end of the fixed part.
-    after_fixed_part: Option<blake3::Hasher>,
+    after_fixed_part: Option<TreeHasher>,
 }
 
 /// The bytes of a [`ModelFile`]. They do not change while a clone exists.
@@ -36,6 +35,8 @@ pub struct Parts {
 
 const FIXED_PART: &str = "frozen-tensors";
 const REST: &str = "model-";
+/// Fewer bytes do not repay writing them on one thread while others hash them.
+const LEAST_SHARED_BYTES: usize = 1 << 20;
 
 impl ModelFile {
     /// As much as an earlier run has left of `version`, or else all of the version before it, whose hash is not known.
@@ -57,7 +58,7 @@ impl ModelFile {
             (None, None) => new_rest(&space, version, fixed_bytes)?,
         };
         let parts = Parts { fixed_bytes, fixed: fixed.into(), checksums: None, rest: rest.into() };
-        Ok(Self { version, space, parts, hasher: blake3::Hasher::new(), after_fixed_part: None })
+        Ok(Self { version, space, parts, hasher: TreeHasher::default(), after_fixed_part: None })
     }
 
     /// Removes every version's file, and the fixed part too if asked.
@@ -114,8 +115,12 @@ impl ModelFile {
         let of_fixed_part = (self.parts.fixed_bytes - self.parts.fixed.size()).min(bytes.len() as u64);
         let (fixed, rest) = bytes.split_at(of_fixed_part as usize);
         for (part, bytes) in [(self.parts.fixed.clone(), fixed), (self.parts.rest.clone(), rest)] {
-            part.append(bytes)?;
-            self.hasher.update(bytes);
+            let hasher = &mut self.hasher;
+            let (appended, ()) = match bytes.len() < LEAST_SHARED_BYTES {
+                true => (part.append(bytes), hasher.update(bytes)),
+                false => rayon::join(|| part.append(bytes), || hasher.update(bytes)),
+            };
+            appended.inspect_err(|_| self.forget_hash())?;
             self.note_end_of_fixed_part();
         }
         Ok(())
@@ -124,8 +129,7 @@ impl ModelFile {
     /// Reads and hashes the bytes that were not hashed as they came.
     pub fn hash_what_is_stored(&mut self) -> io::Result<()> {
         for end in [self.parts.fixed.size(), self.parts.size()] {
-            let unhashed = self.hasher.count()..end;
-            hash_range(&mut self.hasher, unhashed, |offset, bytes| self.parts.read_at(offset, bytes))?;
+            self.hasher.read_up_to(end, |offset, bytes| self.parts.read_at(offset, bytes))?;
             self.note_end_of_fixed_part();
         }
         Ok(())
@@ -144,8 +148,7 @@ impl ModelFile {
     /// The hash of the file's first bytes.
     pub fn hash_up_to(&self, end: u64) -> io::Result<Digest> {
         let mut hasher = self.after_fixed_part.clone().filter(|it| it.count() <= end).unwrap_or_default();
-        let unhashed = hasher.count()..end;
-        hash_range(&mut hasher, unhashed, |offset, bytes| self.parts.read_at(offset, bytes))?;
+        hasher.read_up_to(end, |offset, bytes| self.parts.read_at(offset, bytes))?;
         Ok(hasher.finalize().into())
     }
 
@@ -198,19 +201,11 @@ impl ModelFile {
     }
 }
 
-impl ReadRange for ModelFile {
-    type Error = BaseError;
-
-    fn read(&mut self, range: Range<usize>) -> Result<Vec<u8>, BaseError> {
-        ReadRange::read(&mut (&self.parts as &dyn Stored), range)
-    }
-}
-
-impl WriteRange for ModelFile {
-    fn write(&mut self, start: usize, bytes: &[u8]) -> Result<(), BaseError> {
+/// Call [`ModelFile::unshare`] first.
+impl Rewritable for Parts {
+    fn overwrite(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         // Only a false header puts an averaged tensor into the fixed part, and the hash then shows that.
-        let Some(offset) = (start as u64).checked_sub(self.parts.fixed_bytes) else { return Ok(()) };
-        Ok(self.parts.rest.overwrite(offset, bytes)?)
+        offset.checked_sub(self.fixed_bytes).map_or(Ok(()), |offset| self.rest.overwrite(offset, bytes))
     }
 }
 

@@ -5,8 +5,10 @@
 //! If it began each new version afresh, it would never finish one.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::{io, mem};
 
+use parking_lot::Mutex;
 use tracing::warn;
 use wardround_model::{BaseError, Header, StepReader, Stored, TensorTerms};
 use wardround_protocol::{ModelQuery, Version};
@@ -16,8 +18,11 @@ use crate::agent::space::{Scratch, Space};
 
 pub struct Way {
     pub file: ModelFile,
-    /// Bytes of the answer to [`Self::query`] that are not stored yet.
-    pub arrived: Vec<u8>,
+    /// Bytes of the answer to [`Self::query`] that are not stored yet. A transfer adds to them while earlier ones are being
+    /// stored. When its bytes are of no more use, it is left with a list that the way no longer reads.
+    pub arrived: Arc<Mutex<Vec<u8>>>,
+    /// An empty list, which takes the place of those bytes while they are stored.
+    spare: Vec<u8>,
     /// The compact steps from the file's version on, in order. All but the last have ended.
     steps: VecDeque<Step>,
     tensors: TensorTerms,
@@ -52,7 +57,7 @@ const STEP_FILE: &str = "step";
 impl Way {
     pub fn open(space: Space, version: Version, tensors: TensorTerms) -> io::Result<Self> {
         let file = ModelFile::open(space.clone(), version, tensors.fixed_bytes)?;
-        Ok(Self { file, arrived: Vec::new(), steps: VecDeque::new(), tensors, space })
+        Ok(Self { file, arrived: Arc::default(), spare: Vec::new(), steps: VecDeque::new(), tensors, space })
     }
 
     /// Makes `version` the end of the way, by a step if that is shorter. Otherwise it begins that version's file if it may.
@@ -94,7 +99,7 @@ impl Way {
 
     /// Stores the bytes that have arrived.
     pub fn store(&mut self) -> io::Result<Taken> {
-        let mut bytes = mem::take(&mut self.arrived);
+        let mut bytes = mem::replace(&mut *self.arrived.lock(), mem::take(&mut self.spare));
         let taken = match self.steps.back_mut().filter(|step| !step.has_ended) {
             _ if bytes.is_empty() => Ok(Taken::Stored),
             Some(step) => {
@@ -111,13 +116,17 @@ impl Way {
             None => self.file.append(&bytes).map(|()| Taken::Stored),
         };
         bytes.clear();
-        self.arrived = bytes;
+        self.spare = bytes;
+        if !matches!(taken, Ok(Taken::Stored)) {
+            self.arrived = Arc::default();
+        }
         taken
     }
 
     /// Like [`Self::store`], once a node has sent all that it has for the query.
     pub fn end_transfer(&mut self) -> io::Result<Taken> {
         let taken = self.store()?;
+        (self.arrived, self.spare) = Default::default();
         match self.steps.back_mut().filter(|step| !step.has_ended) {
             _ if taken != Taken::Stored => {}
             Some(step) if step.received == 0 => return self.give_up_steps(),
@@ -185,11 +194,12 @@ impl Step {
                 Some(reader) => reader,
                 none => {
                     file.unshare()?;
-                    let header = Header::read(file, file.version.bytes as usize)?;
+                    let header =
+                        Header::read(&mut (file.parts() as &dyn Stored), file.version.bytes as usize)?;
                     none.insert(StepReader::new(tensors.stepped_header(header)))
                 }
             };
-            reader.feed(bytes, file)
+            reader.feed(bytes, file.parts())
         };
         has_fitted(feed())
     }
@@ -203,7 +213,8 @@ impl Step {
                 }
             })?;
         }
-        let fits = fits? && self.reader.take().map_or(Ok(false), |reader| has_fitted(reader.finish(file)))?;
+        let fits = fits?
+            && self.reader.take().map_or(Ok(false), |reader| has_fitted(reader.finish(file.parts())))?;
         if fits {
             file.become_version(self.to);
         }
