@@ -1,6 +1,7 @@
 """A tensor that a script changes all over is copied for its next task, and any other stays mapped."""
 
 import io
+import os
 import pickle
 import resource
 
@@ -9,14 +10,16 @@ import pytest
 import safetensors.numpy
 
 from wardround._received import Received, Rewrites
+from wardround._spare_files import SpareFiles, _is_free
 
 VALUES = 3_000_000
 TENSORS = {name: np.arange(VALUES, dtype=np.float32) + ord(name) for name in "abc"}
 FILE = safetensors.numpy.save(TENSORS)
 
 
-def receive(rewrites: Rewrites) -> Received:
-    return Received(io.BytesIO(FILE).readinto, {}, None, rewrites)
+def receive(rewrites: Rewrites, files: SpareFiles | None = None) -> Received:
+    file = io.BytesIO(FILE)
+    return Received(lambda most: memoryview(file.read(most)), {}, None, rewrites, files or SpareFiles())
 
 
 def change(rewrites: Rewrites, names: str = "a"):
@@ -50,3 +53,22 @@ def test_the_script_gets_the_same_values_and_its_changes_stay_its_own(is_expecte
     faults = resource.getrusage(resource.RUSAGE_THREAD).ru_minflt - before
     assert (faults < 20) == is_expected
     assert np.array_equal(received.model().tensors["a"], TENSORS["a"])
+
+
+def test_a_file_is_written_over_only_once_no_array_and_no_fork_maps_it():
+    def inode(received: Received) -> int:
+        return os.fstat(received._group_of["a"]._file.fileno()).st_ino
+
+    files, rewrites = SpareFiles(), Rewrites()
+    first = receive(rewrites, files)
+    number, kept = inode(first), first.copy(keeps_bfloat16=False)["a"]
+    del first
+    assert inode(second := receive(rewrites, files)) != number
+    wait, go = os.pipe()
+    if not (child := os.fork()):
+        os._exit(len(os.read(wait, 1)))
+    del kept
+    assert not any(map(_is_free, files._kept))
+    os.write(go, b"x")
+    os.waitpid(child, 0)
+    assert inode(receive(rewrites, files)) == number != inode(second)

@@ -141,12 +141,11 @@ for task in wardround.connect(samples=1):
     assert peak_mib() - before < 4 * trained / MIB + 150
 
 
-def test_frozen_tensors_may_be_larger_than_the_machines_memory(tmp_path, monkeypatch):
+def test_frozen_tensors_may_be_larger_than_the_machines_memory(tmp_path):
     size = 1 << 40
     with (tmp_path / "hole").open("w+b") as file:
         file.truncate(size)
-        monkeypatch.setattr("wardround._received._nameless_file", lambda _: file)
-        group = Group({"base": size}, is_secret=False)
+        group = Group({"base": size}, lambda _: file)
         mapped = group.map_privately()
         mapped[-1] = 7
         assert (mapped[-2], mapped[-1], os.pread(file.fileno(), 1, size - 1)) == (0, 7, b"\0")

@@ -113,8 +113,11 @@ class Backing(Protocol):
     def note_changes(self) -> None:
         """Notes which of those arrays the script has changed, so that the next task's suit it."""
 
-    def release(self) -> None:
-        """Gives back the memory that reading the model's tensors has taken."""
+    def release(self, read: int | None = None) -> None:
+        """Gives back the memory that reading the model's tensors has taken.
+
+        Given the bytes that were just `read`, it waits until those of several calls are worth it.
+        """
 
 
 @dataclass(frozen=True)
@@ -150,9 +153,9 @@ class Model:
             return self.backing.copy(keeps_bfloat16=False)
         return {name: widen(it) if is_narrow(it) else it.copy() for name, it in self.tensors.items()}
 
-    def release(self) -> None:
+    def release(self, read: int | None = None) -> None:
         if self.backing:
-            self.backing.release()
+            self.backing.release(read)
 
 
 def read(path: str | os.PathLike[str]) -> Model:

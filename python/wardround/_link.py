@@ -5,13 +5,14 @@ from __future__ import annotations
 import base64
 import contextlib
 import fcntl
+import functools
 import json
 import os
 import select
 import socket
 import stat
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Protocol
@@ -21,22 +22,47 @@ from numpy.typing import NDArray
 
 from ._pipes import Pipes, end_with
 from ._received import Group, Received, Rewrites
+from ._shared import Part, SharedMemory
+from ._spare_files import SpareFiles
+from ._update import Steps
 
 if TYPE_CHECKING:
     from ._encryption import EncryptedSocket
 
 PROTOCOL = "1"
+_LENT_BYTES = 1 << 20
 _TAKEN = "taken"
 _GONE = "the site agent has gone; see its log, and start it again"
 
 Question = Literal["cancelled", "should_stop"]
-Payload = NDArray[Any] | Iterator[NDArray[Any]]
-"""Numbers that follow a message. An iterator's are made as they are sent."""
+Payload = NDArray[Any] | Iterable[NDArray[Any]]
+"""Numbers that follow a message. An iterable's are made as they are sent."""
 
 
 def arrays_in(*payload: Payload) -> Iterator[NDArray[Any]]:
     for part in payload:
         yield from [part] if isinstance(part, np.ndarray) else part
+
+
+@dataclass
+class _Values:
+    """A `Part` that has been worked out."""
+
+    values: NDArray[np.float32]
+
+    def __len__(self) -> int:
+        return len(self.values)
+
+    def write(self, first: int, room: NDArray[np.float32]) -> None:
+        room[:] = self.values[first : first + len(room)]
+
+
+def _parts_in(*update: Payload) -> Iterator[Part]:
+    for tensor in update:
+        if isinstance(tensor, Steps):
+            yield from tensor.parts()
+        else:
+            yield from (_Values(it.reshape(-1).view(np.float32)) for it in arrays_in(tensor))
 
 
 class AgentError(RuntimeError):
@@ -110,15 +136,19 @@ class Link:
         self._gone = gone
         self._frozen: Group | None = None
         self._rewrites = Rewrites()
+        self._files = SpareFiles()
         self._has_sent_frozen = False
+        self._can_share_memory = False
+        self._shared: SharedMemory | None = None
 
     def __getstate__(self) -> dict[str, Any]:
-        return vars(self) | {"_frozen": None}
+        return vars(self) | {"_frozen": None, "_shared": None}
 
-    @property
-    def has_frozen(self) -> bool:
-        """Whether an earlier task has brought frozen tensors, so that the next need not."""
-        return self._frozen is not None and self._frozen.size > 0
+    def wishes(self) -> dict[str, bool]:
+        """The fields of `ready` that say how the next model may come."""
+        has_frozen = self._frozen is not None and self._frozen.size > 0
+        wishes = {"has_frozen": has_frozen, "shares_memory": self._can_share_memory}
+        return {name: True for name, is_wished in wishes.items() if is_wished}
 
     @classmethod
     def inherit(cls, *, has_ranks: bool = False) -> Link:
@@ -145,8 +175,10 @@ class Link:
             end_with(agent.incoming(), _GONE)
         else:
             raise AgentError(_NO_SOCKET)
+        link = cls(agent)
+        link._can_share_memory = protocol_of_input() is not None
         give_up_input()
-        return cls(agent)
+        return link
 
     def claim(self) -> None:
         """Makes this the only process that may ask for tasks. A launcher may give the socket to several.
@@ -160,8 +192,12 @@ class Link:
             raise AgentError(f"another process has the link to the site agent; {_ONE_LOOP}") from None
 
     def send(self, kind: str, *payload: Payload, **fields: Any) -> None:
+        if shared := self._shared if kind == "update" else None:
+            fields["shared"] = True
         with self._peer_present():
             self._socket.sendall(json.dumps({"kind": kind, **fields}, allow_nan=False).encode() + b"\n")
+            if shared:
+                return shared.send(_parts_in(*payload))
             for values in arrays_in(*payload):
                 self._socket.sendall(values.reshape(-1).data)
 
@@ -174,17 +210,26 @@ class Link:
 
     def receive_offer(self) -> Offer | None:
         """The reply to `ready`, which is `None` if the study is over."""
+        if self._shared:
+            self._shared.close()
+            self._shared = None
         # A cancellation can cross the answer to its task.
         while (fields := self.receive())["kind"] == "cancel":
             pass
         if (kind := fields.pop("kind")) == "finish":
+            self._files.clear()
             return None
         if kind == "refused":
             raise AgentError(fields["message"])
         if (key := fields.pop("link_key", None)) and isinstance(self._socket, Pipes):
             self._socket.agent_key = base64.b64decode(key)
         deadline = None if fields["time_left"] is None else time.monotonic() + fields["time_left"]
-        file = Received(self._fill, fields, self._frozen, self._rewrites)
+        if "shared" in fields and isinstance(self._socket, socket.socket):
+            with self._peer_present():
+                self._shared = SharedMemory.from_agent(self._socket, fields)
+            del fields["shared"]
+        lend = functools.partial(self._lend, np.empty(_LENT_BYTES, np.uint8).data)
+        file = Received(lend, fields, self._frozen, self._rewrites, self._files)
         self._frozen = file.frozen
         return Offer(fields, file, deadline)
 
@@ -200,6 +245,14 @@ class Link:
     def read(self, length: int) -> bytearray:
         self._fill(memoryview(data := bytearray(length)))
         return data
+
+    def _lend(self, room: memoryview, most: int) -> memoryview:
+        """The model's next bytes, in the shared memory or else in `room`."""
+        if self._shared:
+            with self._peer_present():
+                return self._shared.lend(most)
+        self._fill(room[:most])
+        return room[:most]
 
     def _fill(self, rest: memoryview) -> None:
         while rest:

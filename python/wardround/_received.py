@@ -10,11 +10,10 @@ So a tensor that the script has changed all over in one task is a plain copy in 
 from __future__ import annotations
 
 import contextlib
+import functools
 import json
 import mmap
 import os
-import shutil
-import tempfile
 import weakref
 from collections.abc import Callable, Collection, Iterator, Mapping
 from typing import IO, Any
@@ -23,10 +22,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ._file import Model, from_header, view
+from ._spare_files import SpareFiles, nameless_file
 from ._tensors import Weights, is_narrow, widen
+from ._threads import Job, run_in_threads
 
 _MOST_IN_MEMORY = 16 << 20
-_PIECE_BYTES = 1 << 20
+_COPIED_BYTES = 4 << 20
+# Pages of a file count as this process's memory once they are read, until they are released.
+_MOST_UNRELEASED = 16 << 20
 # A script that keeps a mapped tensor keeps its whole file, so small tensors are copied.
 _LEAST_MAPPED = 1 << 20
 _ALIGNMENT = 64
@@ -36,8 +39,8 @@ _BYTES_COMPARED = 4096
 # Without this flag, Linux refuses a mapping that is larger than the memory. Python names it from 3.13 on.
 _MAP_NORESERVE = getattr(mmap, "MAP_NORESERVE", 0x4000)
 
-Fill = Callable[[memoryview], None]
-"""Fills a buffer with the next bytes from the agent."""
+Lend = Callable[[int], memoryview]
+"""Gives the next bytes from the agent: at least one, and at most so many. They last until the next call."""
 
 
 class Rewrites:
@@ -50,8 +53,8 @@ class Rewrites:
     def note_given(self, name: str, array: NDArray[Any]) -> None:
         self._given[name] = weakref.ref(array)
 
-    def has_given(self) -> bool:
-        return bool(self._given)
+    def given(self) -> set[str]:
+        return set(self._given)
 
     def compare_with(self, originals: Mapping[str, NDArray[Any]]) -> None:
         """Looks at a few pages of each array that the script still has."""
@@ -72,26 +75,37 @@ class Received:
     """One safetensors file. `earlier` has the frozen tensors, if the sender has left them out."""
 
     def __init__(
-        self, fill: Fill, fields: Mapping[str, Any], earlier: Group | None, rewrites: Rewrites
+        self,
+        lend: Lend,
+        fields: Mapping[str, Any],
+        earlier: Group | None,
+        rewrites: Rewrites,
+        files: SpareFiles,
     ) -> None:
         self._rewrites = rewrites
-        length = _read(fill, 8)
-        self._head = length + _read(fill, int.from_bytes(length, "little"))
+        self._unreleased = 0
+        length = _read(lend, 8)
+        self._head = length + _read(lend, int.from_bytes(length, "little"))
         self._header = json.loads(self._head[8:])
         ranges = {name: it["data_offsets"] for name, it in self._header.items() if name != "__metadata__"}
         sizes = {name: end - begin for name, (begin, end) in sorted(ranges.items(), key=lambda it: it[1])}
 
-        def group(names: Collection[str], *, is_secret: bool = False) -> Group:
-            return Group({name: size for name, size in sizes.items() if name in names}, is_secret)
+        def group(names: Collection[str], make_file: Callable[[int], IO[bytes] | None]) -> Group:
+            return Group({name: size for name, size in sizes.items() if name in names}, make_file)
 
         frozen, local = set(fields.get("frozen", ())), set(fields.get("local", ()))
         kept = earlier if fields.get("without_frozen") else None
-        self.frozen = kept or group(frozen)
-        self._groups = (self.frozen, group(local, is_secret=True), group(sizes.keys() - frozen - local))
+        self.frozen = kept or group(frozen, nameless_file)
+        # Local tensors are secret, so they get no file.
+        self._groups = (
+            self.frozen,
+            group(local, lambda _: None),
+            group(sizes.keys() - frozen - local, files.take),
+        )
         self._group_of = {name: next(it for it in self._groups if name in it.places) for name in sizes}
         for name, place in self._group_of.items():
             if place is not kept:
-                place.receive(name, fill)
+                place.receive(name, lend)
 
     def model(self) -> Model:
         return from_header(self._header, lambda name: self._group_of[name].bytes_of(name), self)
@@ -101,67 +115,99 @@ class Received:
         yield np.frombuffer(self._head, np.uint8)
         for name, group in self._group_of.items():
             if not (without_frozen and group is self.frozen):
-                yield np.frombuffer(group.bytes_of(name), np.uint8)
-                group.release()
+                yield (piece := np.frombuffer(group.bytes_of(name), np.uint8))
+                self.release(piece.nbytes)
+        self.release()
 
     def copy(self, *, keeps_bfloat16: bool) -> Weights:
         private = {group: group.map_privately() for group in self._groups}
         expected = self._rewrites.expected()
         blank = {group: group.map_blank() for group in self._groups if expected & group.places.keys()}
+        jobs: list[Job] = []
 
         def copied(name: str, array: NDArray[Any]) -> NDArray[Any]:
-            group = self._group_of[name]
-            if is_narrow(array) and not keeps_bfloat16:
-                array = widen(array)
-            elif array.nbytes < _LEAST_MAPPED or not (mapping := private[group]):
-                array = array.copy()
-            else:
-                place = group.places[name]
-                if name in expected and (memory := blank[group]):
-                    mapping = memory
-                    mapping[place] = group.bytes_of(name)
-                array = view(self._header[name], mapping[place])
-                self._rewrites.note_given(name, array)
-            group.release()
+            group, is_widened = self._group_of[name], is_narrow(array) and not keeps_bfloat16
+            place = group.places[name]
+            if array.nbytes < _LEAST_MAPPED or not (mapping := private[group]):
+                array = widen(array) if is_widened else array.copy()
+                self.release(array.nbytes)
+                return array
+            if is_widened:
+                wide, step = np.empty(array.size, np.uint32), _COPIED_BYTES // 4
+                for first in range(0, wide.size, step):
+                    jobs.append(
+                        functools.partial(group.widen_into, place.start + 2 * first, wide[first:][:step])
+                    )
+                return wide.view(np.float32).reshape(array.shape)
+            if name in expected and (memory := blank[group]):
+                mapping = memory
+                for start in range(place.start, place.stop, _COPIED_BYTES):
+                    room = memory[start : min(start + _COPIED_BYTES, place.stop)]
+                    jobs.append(functools.partial(group.read_into, start, room))
+            array = view(self._header[name], mapping[place])
+            self._rewrites.note_given(name, array)
             return array
 
-        return {name: copied(name, array) for name, array in self.model().tensors.items()}
+        weights = {name: copied(name, array) for name, array in self.model().tensors.items()}
+        self.release()
+        run_in_threads(jobs)
+        return weights
 
     def note_changes(self) -> None:
-        if self._rewrites.has_given():
-            self._rewrites.compare_with(self.model().tensors)
-            self.release()
+        if given := self._rewrites.given() & self._group_of.keys():
+            self._rewrites.compare_with({name: self._tensor(name) for name in given})
+        self.release()
 
-    def release(self) -> None:
-        for group in self._groups:
-            group.release()
+    def release(self, read: int | None = None) -> None:
+        self._unreleased += _MOST_UNRELEASED if read is None else read
+        if self._unreleased >= _MOST_UNRELEASED:
+            self._unreleased = 0
+            for group in self._groups:
+                group.release()
+
+    def _tensor(self, name: str) -> NDArray[Any]:
+        return view(self._header[name], self._group_of[name].bytes_of(name))
 
 
 class Group:
     """The bytes of some tensors. They are in memory if they are few or secret, or if no disk has room."""
 
-    def __init__(self, sizes: Mapping[str, int], is_secret: bool) -> None:
+    def __init__(self, sizes: Mapping[str, int], make_file: Callable[[int], IO[bytes] | None]) -> None:
         self.places: dict[str, slice] = {}
         self.size = sum(sizes.values())
         end = 0
         for name, size in sizes.items():
             self.places[name] = slice(end, end + size)
             end += size + -size % _ALIGNMENT
-        self._file = None if is_secret or end <= _MOST_IN_MEMORY else _nameless_file(end)
+        self._file = None if end <= _MOST_IN_MEMORY else make_file(end)
         self._bytes: mmap.mmap | bytearray = (
             mmap.mmap(self._file.fileno(), end, access=mmap.ACCESS_READ) if self._file else bytearray(end)
         )
 
-    def receive(self, name: str, fill: Fill) -> None:
+    def receive(self, name: str, lend: Lend) -> None:
+        start, end = self.places[name].start, self.places[name].stop
+        while start < end:
+            piece = lend(end - start)
+            if self._file is None:
+                self._bytes[start : start + len(piece)] = piece
+            else:
+                written = 0
+                while written < len(piece):
+                    written += os.pwrite(self._file.fileno(), piece[written:], start + written)
+            start += len(piece)
+
+    def read_into(self, start: int, room: memoryview) -> None:
+        """Unlike a read of the mapping, this adds no pages of the file to the process."""
         if self._file is None:
-            return fill(self.bytes_of(name))
-        place = self.places[name]
-        room = memoryview(bytearray(min(_PIECE_BYTES, place.stop - place.start)))
-        self._file.seek(place.start)
-        for start in range(place.start, place.stop, _PIECE_BYTES):
-            fill(piece := room[: place.stop - start])
-            self._file.write(piece)
-        self._file.flush()
+            room[:] = memoryview(self._bytes)[start : start + len(room)]
+        elif os.preadv(self._file.fileno(), [room], start) < len(room):
+            raise OSError("the temporary file of the model has been cut short")
+
+    def widen_into(self, start: int, room: NDArray[np.uint32]) -> None:
+        """Reads bfloat16, which is the upper half of a float32."""
+        narrow = np.empty(len(room), "<u2")
+        self.read_into(start, narrow.view(np.uint8).data)
+        np.left_shift(narrow, np.uint32(16), out=room, dtype=np.uint32)
 
     def bytes_of(self, name: str) -> memoryview:
         return memoryview(self._bytes)[self.places[name]]
@@ -202,18 +248,8 @@ def _differs_all_over(array: NDArray[Any], original: NDArray[Any]) -> bool:
     return not any(np.array_equal(new[place], old[place]) for place in places)
 
 
-def _read(fill: Fill, length: int) -> bytearray:
-    fill(memoryview(data := bytearray(length)))
+def _read(lend: Lend, length: int) -> bytearray:
+    data = bytearray()
+    while len(data) < length:
+        data += lend(length - len(data))
     return data
-
-
-def _nameless_file(size: int) -> IO[bytes] | None:
-    """`/tmp` comes last, because many systems keep it in memory. As much again must stay free."""
-    for folder in filter(None, (os.environ.get("TMPDIR"), "/var/tmp", "/tmp")):
-        with contextlib.suppress(OSError), contextlib.ExitStack() as unless_made:
-            if shutil.disk_usage(folder).free >= 2 * size:
-                file = unless_made.enter_context(tempfile.TemporaryFile(dir=folder))
-                os.posix_fallocate(file.fileno(), 0, size)
-                unless_made.pop_all()
-                return file
-    return None

@@ -7,7 +7,7 @@ from __future__ import annotations
 
 import functools
 import math
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 import numpy as np
@@ -16,12 +16,16 @@ from numpy.typing import NDArray
 from ._file import Model
 from ._roles import living_modules
 from ._tensors import number_type, widen
-from ._update import PIECE_VALUES, WrongShapeError, steps_of
+from ._threads import Job, run_in_threads
+from ._update import PIECE_VALUES, Difference, Steps, WrongShapeError
 
 Sketch = dict[str, list[float] | None]
 """For each tensor that moved: what its rounding amounts to, and its sums. It is `None` if not finite."""
 
 _SUMS = 16
+_ROW = 64 * _SUMS
+# The values that are worked on at a time. They stay in a core's cache.
+_BLOCK = 1 << 17
 # Devices that work on the same numbers may still round them differently.
 _TOLERANCE = 0.01
 
@@ -35,11 +39,10 @@ def sketch(model: Model, weights: object) -> Sketch | None:
         return None
     names = model.unfrozen().keys() & weights.keys() - model.statistics
     try:
-        found = {
-            it: _of(model, it, weights[it]) for it in names if number_type(model.tensors[it]).kind == "f"
-        }
+        sums = _of_each(model, weights, [it for it in names if number_type(model.tensors[it]).kind == "f"])
     except WrongShapeError:
         return None
+    found = {name: [_rounding(model, name, it[0]), *it[1:]] for name, it in sums.items()}
     return {name: it if math.isfinite(sum(it)) else None for name, it in found.items() if any(it)}
 
 
@@ -77,17 +80,43 @@ def _buffer_names() -> set[str]:
     return buffers - parameters
 
 
-def _of(model: Model, name: str, value: Any) -> list[float]:
-    old = model.tensors[name].reshape(-1)
-    epsilon = 2.0**-7 if name in model.bfloat16 else float(np.finfo(old.dtype).eps)
-    sums, squares = np.zeros(_SUMS), 0.0
+def _of_each(model: Model, weights: Mapping[str, Any], names: list[str]) -> dict[str, list[float]]:
+    """For each tensor, the squares of the old values that moved, and then its sums."""
+    found: dict[str, list[NDArray[np.float64]]] = {name: [] for name in names}
+
+    def jobs() -> Iterator[Job]:
+        for name in names:
+            for part in Steps.checked(model, name, weights[name]).parts():
+                found[name].append(totals := np.zeros(1 + _SUMS))
+                if len(part) < _BLOCK:
+                    _add_up(part, totals)
+                else:
+                    yield functools.partial(_add_up, part, totals)
+
+    _factors()
+    run_in_threads(jobs())
     with np.errstate(all="ignore"):
-        for index, steps in enumerate(steps_of(model, name, value)):
-            moved = widen(old[index * PIECE_VALUES :][: len(steps)])[steps != 0]
-            squares += np.square(moved, dtype=np.float64).sum()
-            mixed = np.pad(steps * _factors()[: len(steps)], (0, -len(steps) % _SUMS))
-            sums += mixed.reshape(-1, _SUMS).sum(axis=0, dtype=np.float64)
-    return [2 * epsilon * math.sqrt(squares), *sums.tolist()]
+        return {name: np.sum(parts, axis=0).tolist() for name, parts in found.items()}
+
+
+def _add_up(part: Difference, totals: NDArray[np.float64]) -> None:
+    room = np.empty(min(len(part), _BLOCK) + _ROW, np.float32)
+    with np.errstate(all="ignore"):
+        for first in range(0, len(part), _BLOCK):
+            old = widen(part.before[first : first + _BLOCK])
+            part.write(first, steps := room[: len(old)])
+            moved = np.where(steps != 0, old, 0)
+            totals[0] += np.einsum("i,i", moved, moved, dtype=np.float64)
+            steps *= _factors()[first : first + len(old)]
+            # NumPy adds long rows much faster than short ones.
+            rows = room[: len(old) + -len(old) % _ROW]
+            rows[len(old) :] = 0
+            totals[1:] += rows.reshape(-1, _ROW).sum(axis=0).reshape(-1, _SUMS).sum(axis=0, dtype=np.float64)
+
+
+def _rounding(model: Model, name: str, squares: float) -> float:
+    epsilon = 2.0**-7 if name in model.bfloat16 else float(np.finfo(model.tensors[name].dtype).eps)
+    return 2 * epsilon * math.sqrt(squares)
 
 
 @functools.cache

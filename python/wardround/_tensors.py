@@ -67,6 +67,16 @@ def to_array(value: Any) -> NDArray[Any]:
     return array.astype(np.float32) if is_bfloat16(array) else widen(array)
 
 
+def to_narrow_array(value: Any) -> NDArray[Any]:
+    """Like `to_array`, but PyTorch's bfloat16 comes as `NARROW`, so that another thread can widen it."""
+    if type(value) is np.ndarray and value.dtype.kind in "fiub":
+        return value
+    if is_torch(value) and is_bfloat16(value):
+        narrow: NDArray[Any] = value.detach().cpu().view(sys.modules["torch"].int16).numpy()
+        return narrow.view(NARROW)
+    return to_array(value)
+
+
 def is_bfloat16(value: Any) -> bool:
     """Recognizes PyTorch's type, and the one that JAX and TensorFlow add to NumPy."""
     return str(getattr(value, "dtype", "")) in ("torch.bfloat16", "bfloat16")

@@ -42,8 +42,8 @@ class Turns:
                     "the script asked for a task before its last request was answered; "
                     "loop over wardround.connect() in one place, and do not interrupt its wait"
                 )
-            kept = {"has_frozen": True} if self._link.has_frozen else {}
-            self._write(number + 1, _Phase.ASKING, "ready", round=self._round, samples=samples, **kept)
+            wishes = self._link.wishes()
+            self._write(number + 1, _Phase.ASKING, "ready", round=self._round, samples=samples, **wishes)
         offer = self._link.receive_offer()
         with self._record.locked():
             if self._record.read()[1] is _Phase.ASKING:

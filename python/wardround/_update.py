@@ -8,19 +8,73 @@ The weights are checked first. The differences are then made a piece at a time, 
 from __future__ import annotations
 
 from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from ._file import Model
-from ._tensors import is_torch, must_be_frozen, number_type, to_array, widen
+from ._tensors import is_torch, must_be_frozen, number_type, to_array, to_narrow_array, widen
 from ._ties import aliases, find_drifting_tie
 
 PIECE_VALUES = 1 << 20
 
-Steps = Iterator[NDArray[np.float32]]
-"""One tensor's part of an update, in at least one piece."""
+
+class Steps:
+    """One tensor's part of an update, in at least one piece."""
+
+    def __init__(self, model: Model, name: str, value: Any) -> None:
+        self._model, self._name, self._old, self._value = model, name, model.tensors[name], value
+
+    @classmethod
+    def checked(cls, model: Model, name: str, value: object) -> Steps:
+        """For one tensor, whatever the others are."""
+        return cls(model, name, _checked(name, model.tensors[name], value))
+
+    def __iter__(self) -> Iterator[NDArray[np.float32]]:
+        for part in self.parts():
+            part.write(0, steps := np.empty(len(part), np.float32))
+            yield steps
+
+    def parts(self) -> Iterator[Difference]:
+        model, name, old = self._model, self._name, self._old.reshape(-1)
+        new = (self._value if _can_be_cut(self._value) else to_array(self._value)).reshape(-1)
+        for first in range(0, old.size or 1, PIECE_VALUES):
+            before, after = (
+                old[first : first + PIECE_VALUES],
+                to_narrow_array(new[first : first + PIECE_VALUES]),
+            )
+            yield Difference(before, after, name in model.frozen, name in model.local or not model.backing)
+            model.release(before.nbytes)
+
+
+@dataclass(slots=True)
+class Difference:
+    """A piece of `Steps` that any thread can work out."""
+
+    before: NDArray[Any]
+    after: NDArray[Any]
+    is_frozen: bool
+    may_be_local: bool
+
+    def __len__(self) -> int:
+        return len(self.before)
+
+    def write(self, first: int, room: NDArray[np.float32]) -> None:
+        before, after = (widen(it[first : first + len(room)]) for it in (self.before, self.after))
+        # Subtract before narrowing, or a small step of a large counter or a float64 would be lost.
+        integers = after.dtype.kind != "f" and before.dtype.kind != "f"
+        wide = np.dtype(np.int64) if integers else np.result_type(after.dtype, before.dtype, np.float32)
+        # The agent refuses what is not finite, and names the tensor.
+        with np.errstate(all="ignore"):
+            np.subtract(after, before, out=room, dtype=wide, casting="unsafe")
+        # Only frozen and local tensors may hold such values, as a mask or a new observer does.
+        if (self.is_frozen or self.may_be_local) and not np.isfinite(room).all():
+            room[(after == before) | (np.isnan(after) & np.isnan(before))] = 0
+            if not self.is_frozen:
+                # The agent takes a local tensor from its new bytes, and not from its steps.
+                room[np.isfinite(after) & ~np.isfinite(before)] = 0
 
 
 class WrongShapeError(Exception):
@@ -53,7 +107,7 @@ def update(model: Model, new: object, *, partial: bool) -> list[Steps]:
     checked = {name: _checked(name, old[name], new.get(name, old[name])) for name in sorted(old)}
 
     def differ(*names: str) -> bool:
-        pairs = zip(*(_steps(model, name, checked[name]) for name in names), strict=True)
+        pairs = zip(*(Steps(model, name, checked[name]) for name in names), strict=True)
         return not all(np.array_equal(ours, theirs, equal_nan=True) for ours, theirs in pairs)
 
     for copy, source in model.ties.items():
@@ -71,12 +125,7 @@ def update(model: Model, new: object, *, partial: bool) -> list[Steps]:
                 "with a first model that has only one of them, or one that wardround.save_model wrote from "
                 "the tied network's own state_dict)"
             )
-    return [_steps(model, name, value) for name, value in checked.items()]
-
-
-def steps_of(model: Model, name: str, value: object) -> Steps:
-    """One tensor's part of an update, whatever the others are."""
-    return _steps(model, name, _checked(name, model.tensors[name], value))
+    return [Steps(model, name, value) for name, value in checked.items()]
 
 
 def new_bytes(model: Model, new: Mapping[str, Any], names: Iterable[str]) -> list[NDArray[Any]]:
@@ -109,7 +158,7 @@ def no_update(model: Model, given: Mapping[str, Any]) -> list[Steps]:
     for name, old in model.unfrozen().items():
         if name in given and not np.array_equal(widen(old), to_array(given[name]), equal_nan=True):
             raise WrongShapeError(f"none were passed, but `{name}` has changed; submit task.weights")
-        model.release()
+        model.release(old.nbytes)
     return update(model, {}, partial=True)
 
 
@@ -131,7 +180,7 @@ def _has_changed(model: Model, name: str, value: object) -> bool:
         has_changed = _dense(name, value).tobytes() != old.tobytes()
         model.release()
         return has_changed
-    return any(piece.any() for piece in steps_of(model, name, value))
+    return any(piece.any() for piece in Steps.checked(model, name, value))
 
 
 def _dense(name: str, value: object) -> NDArray[Any]:
@@ -156,32 +205,6 @@ def _checked(name: str, old: NDArray[Any], value: Any) -> Any:
 
 def _can_be_cut(value: Any) -> bool:
     return type(value) is np.ndarray or (is_torch(value) and str(value.layout) == "torch.strided")
-
-
-def _steps(model: Model, name: str, value: Any) -> Steps:
-    old = model.tensors[name].reshape(-1)
-    new = (value if _can_be_cut(value) else to_array(value)).reshape(-1)
-    for first in range(0, old.size or 1, PIECE_VALUES):
-        piece = slice(first, first + PIECE_VALUES)
-        before, after = widen(old[piece]), to_array(new[piece])
-        steps = _difference(before, after)
-        if not np.isfinite(steps).all():
-            # Only frozen and local tensors may hold such values, as a mask or a new observer does.
-            steps[(after == before) | (np.isnan(after) & np.isnan(before))] = 0
-            if name not in model.frozen:
-                # The agent takes a local tensor from its new bytes, and not from its steps.
-                steps[np.isfinite(after) & ~np.isfinite(before)] = 0
-        yield steps
-        model.release()
-
-
-def _difference(old: NDArray[Any], new: NDArray[Any]) -> NDArray[np.float32]:
-    # Subtract before narrowing, or a small step of a large counter or a float64 would be lost.
-    integers = new.dtype.kind != "f" and old.dtype.kind != "f"
-    wide = np.dtype(np.int64) if integers else np.result_type(new.dtype, old.dtype, np.float32)
-    # The agent refuses what is not finite, and names the tensor.
-    with np.errstate(all="ignore"):
-        return np.ascontiguousarray(np.subtract(new, old, dtype=wide, casting="unsafe"), np.float32)
 
 
 def _some(names: Iterable[object]) -> str:

@@ -92,8 +92,8 @@ impl UpdateLimits {
     /// Checks an update as the encoding will, but finds every tensor that moved too far. It passes over NaN.
     pub fn check(&self, layout: &Layout, update: &Update) -> Result<(), BeyondLimits> {
         let (mut steps, mut tensors) = (Vec::new(), Vec::new());
-        for (tensor, change) in layout.tensors().iter().zip(update.changes()) {
-            let (peak, limit) = (change.peak(), self.of(tensor));
+        for (tensor, &peak) in layout.tensors().iter().zip(update.peaks()) {
+            let limit = self.of(tensor);
             let largest = peak as f32;
             steps.push((tensor, largest));
             if peak > f64::from(limit) * f64::from(LIMIT_TOLERANCE) {

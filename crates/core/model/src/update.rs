@@ -1,12 +1,18 @@
 //! The change to a model's weights that one site made, or the mean of several.
 
+use std::sync::OnceLock;
+
+use rayon::prelude::*;
 use wardround_plan::Tensors;
 
 use crate::{DType, Layout, Model};
 
 /// New weights minus old, for each tensor in [`Layout`] order. It has no `Debug`, so it cannot end up in a log.
-#[derive(Clone, Default, PartialEq)]
-pub struct Update(Vec<Change>);
+#[derive(Clone, Default)]
+pub struct Update {
+    changes: Vec<Change>,
+    peaks: OnceLock<Vec<f64>>,
+}
 
 /// One tensor's part of an [`Update`]. Float32 holds the change to a float32 or half-precision tensor well enough.
 #[derive(Clone, PartialEq)]
@@ -14,6 +20,9 @@ pub enum Change {
     Float32(Vec<f32>),
     Float64(Vec<f64>),
 }
+
+/// Fewer values do not repay waking another thread.
+const LEAST_SHARED_VALUES: usize = 1 << 20;
 
 impl Update {
     /// No change, with room for all the digits that a change to each tensor can have.
@@ -32,13 +41,13 @@ impl Update {
             changes.push(Change::Float32(own.to_vec()));
         }
         changes.extend((!values.is_empty()).then(|| Change::Float32(values.to_vec())));
-        Self(changes)
+        Self::from_iter(changes)
     }
 
     /// All values in one list, rounded to float32.
     pub fn to_flat(&self) -> Vec<f32> {
         let mut flat = Vec::new();
-        for change in &self.0 {
+        for change in &self.changes {
             match change {
                 Change::Float32(values) => flat.extend(values),
                 Change::Float64(values) => flat.extend(values.iter().map(|&value| value as f32)),
@@ -49,19 +58,33 @@ impl Update {
 
     /// Whether it has one value for each element of each tensor.
     pub fn fits(&self, layout: &Layout) -> bool {
-        self.0.iter().map(Change::len).eq(layout.lengths())
+        self.changes.iter().map(Change::len).eq(layout.lengths())
     }
 
     pub fn changes(&self) -> &[Change] {
-        &self.0
+        &self.changes
+    }
+
+    /// Each tensor's [peak](Change::peak). Several checks need those, so they are found once.
+    pub fn peaks(&self) -> &[f64] {
+        // Not `get_or_init`, since a thread that waits in the pool may take up another job that asks for them.
+        if self.peaks.get().is_none() {
+            let is_small = self.changes.iter().map(Change::len).sum::<usize>() < LEAST_SHARED_VALUES;
+            _ = self.peaks.set(match is_small {
+                true => self.changes.iter().map(Change::peak).collect(),
+                false => self.changes.par_iter().map(Change::peak).collect(),
+            });
+        }
+        self.peaks.get().expect("they were just set")
     }
 
     pub fn changes_mut(&mut self) -> &mut [Change] {
-        &mut self.0
+        self.peaks.take();
+        &mut self.changes
     }
 
     pub fn into_changes(self) -> Vec<Change> {
-        self.0
+        self.changes
     }
 }
 
@@ -70,7 +93,7 @@ impl Layout {
     pub fn broken_tie(&self, update: &Update) -> Option<(&str, &str)> {
         let changes = update.changes();
         let differs = |&(copy, source): &(usize, usize)| {
-            let peaks = [copy, source].map(|it| changes[it].peak());
+            let peaks = [copy, source].map(|it| update.peaks()[it]);
             peaks[0] > 0.0 && peaks.iter().all(|it| it.is_finite()) && changes[copy] != changes[source]
         };
         let (copy, source) = self.ties().find(differs)?;
@@ -90,9 +113,15 @@ impl Layout {
     }
 }
 
+impl PartialEq for Update {
+    fn eq(&self, other: &Self) -> bool {
+        self.changes == other.changes
+    }
+}
+
 impl FromIterator<Change> for Update {
     fn from_iter<I: IntoIterator<Item = Change>>(changes: I) -> Self {
-        Self(changes.into_iter().collect())
+        Self { changes: changes.into_iter().collect(), peaks: OnceLock::new() }
     }
 }
 
@@ -111,7 +140,11 @@ impl Change {
     /// The largest magnitude. It is not finite if any value is not.
     pub fn peak(&self) -> f64 {
         match self {
-            Self::Float32(values) => peak_of_float32(values).into(),
+            Self::Float32(values) if values.len() < 4 * LEAST_SHARED_VALUES => peak_of_float32(values).into(),
+            Self::Float32(values) => {
+                let peaks: Vec<_> = values.par_chunks(LEAST_SHARED_VALUES).map(peak_of_float32).collect();
+                peak_of_float32(&peaks).into()
+            }
             Self::Float64(values) => wardround_encoding::peak(values),
         }
     }
@@ -120,7 +153,7 @@ impl Change {
 impl Tensors for Update {
     fn read(&self, tensor: usize, first: usize, values: &mut [f64]) {
         let elements = first..first + values.len();
-        match &self.0[tensor] {
+        match &self.changes[tensor] {
             Change::Float32(own) => widen(&own[elements], values),
             Change::Float64(own) => values.copy_from_slice(&own[elements]),
         }

@@ -21,14 +21,22 @@ pub fn keep_spares() {
     KEEPS_SPARES.store(true, Relaxed);
 }
 
-/// Asks for huge pages inside a block that is too small for a mapping of its own, before it is first written.
-pub fn prefer_huge_pages(block: &mut [u8]) {
-    let skipped = block.as_ptr().align_offset(HUGE_PAGE_BYTES).min(block.len());
-    let whole_pages = block[skipped..].as_chunks_mut::<HUGE_PAGE_BYTES>().0.as_flattened_mut();
-    if !whole_pages.is_empty() {
+/// Zeros in as many huge pages as take little more memory than the values.
+pub fn zeros_in_huge_pages<T: Copy + Default>(len: usize) -> Vec<T> {
+    // A long enough capacity gets a mapping of its own, in which only the pages that are written take memory.
+    let bytes = len * size_of::<T>();
+    let wastes_little = bytes.next_multiple_of(HUGE_PAGE_BYTES) - bytes < bytes / 8;
+    let mut zeros =
+        vec![T::default(); if wastes_little { len.max(LARGE_BYTES / size_of::<T>()) } else { len }];
+    zeros.truncate(len);
+    let start = zeros.as_mut_ptr().cast::<u8>();
+    let skipped = start.align_offset(HUGE_PAGE_BYTES).min(bytes);
+    let whole_pages = (bytes - skipped) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
+    if whole_pages > 0 {
         // SAFETY: the pages lie within the block, and the advice changes no contents.
-        _ = unsafe { madvise(whole_pages.as_mut_ptr().cast(), whole_pages.len(), Advice::LinuxHugepage) };
+        _ = unsafe { madvise(start.add(skipped).cast(), whole_pages, Advice::LinuxHugepage) };
     }
+    zeros
 }
 
 /// Limits the freed memory that glibc keeps. By itself glibc keeps freed blocks of up to 32 MiB, in eight heaps for

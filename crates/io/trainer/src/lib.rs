@@ -13,6 +13,7 @@ mod link_key;
 mod model_stream;
 mod output;
 mod process;
+mod shared_memory;
 mod supervisor;
 mod watchdog;
 mod wire;

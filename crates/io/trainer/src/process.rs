@@ -6,7 +6,6 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
-use std::time::Duration;
 
 use rustix::net::sockopt::set_socket_send_buffer_size;
 use rustix::net::{SocketAddrUnix, bind};
@@ -15,7 +14,7 @@ use tokio::process::{Child, Command};
 
 use crate::diagnosis::Errors;
 use crate::link_key::LinkKey;
-use crate::wire::{self, PROTOCOL, Reader, Writer};
+use crate::wire::{self, LAST_WORDS, PROTOCOL, Reader, Writer};
 use crate::{Failure, StartFailure, Watchdog, output};
 
 /// A running trainer. Dropping this kills it, and everything that it started.
@@ -121,9 +120,6 @@ fn give_name(socket: &std::os::unix::net::UnixStream) -> io::Result<()> {
     let name = format!("wardround-trainer/{PROTOCOL}/{:016x}", RandomState::new().hash_one(()));
     Ok(bind(socket, &SocketAddrUnix::new_abstract_name(name.as_bytes())?)?)
 }
-
-/// How far apart a process's exit and the end of its socket may be seen.
-const LAST_WORDS: Duration = Duration::from_secs(2);
 
 /// The exit status of a shell that cannot find a command.
 const NO_SUCH_COMMAND: i32 = 127;

@@ -13,6 +13,7 @@ use wardround_privacy::Unit;
 use crate::job::{Inbox, Job, StudyOver};
 use crate::model_stream::ModelStream;
 use crate::process::Process;
+use crate::shared_memory::{LEAST_BYTES, SharedMemory};
 use crate::wire::{Answer, Reader, Writer};
 use crate::{Failure, StartFailure};
 
@@ -244,6 +245,11 @@ impl Supervisor {
         // A trainer cannot hear of a cancellation while its model or its update is on the way.
         let bytes = ModelStream::new(&task.model, has_frozen).bytes() + 4 * layout.parameters() as u64;
         let transfers = Duration::from_secs_f64(bytes as f64 / LEAST_BYTES_PER_S);
+        // If the system refuses the memory, the socket will do.
+        let is_shared = running.reader.shares_memory && bytes >= LEAST_BYTES;
+        let (memory, trainers_end) = is_shared.then(SharedMemory::new).and_then(Result::ok).unzip();
+        running.reader.slots = memory.as_ref().map(SharedMemory::slots);
+        let shared = running.reader.slots.clone().zip(trainers_end);
         let answer = running.reader.answer(task.round, &layout, &metrics, &sums, local_bytes, unit);
         // An answer can come before the task is written. Ending then would cut the task off, and the trainer would read
         // the next one as the rest of this model.
@@ -255,7 +261,7 @@ impl Supervisor {
         };
         let instruct = async {
             // If a write fails, the reading side finds out why.
-            let _ = running.writer.task(task, given, has_frozen).await;
+            let _ = running.writer.task(task, given, has_frozen, shared).await;
             written.notify_one();
             reply.closed().await;
             let _ = running.writer.cancel().await;
@@ -266,6 +272,7 @@ impl Supervisor {
             () = async { reply.closed().await; sleep(transfers).await; self.grace_period().await } => return Err(End::Unresponsive),
             never = instruct => never,
         };
+        drop((memory, running.reader.slots.take()));
         let (result, next) = match answer {
             Ok(Answer::Given(result)) => (result, None),
             // With the patient as the unit, a coordinator must not be able to force a restart. See `spared_until`.
