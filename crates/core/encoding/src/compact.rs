@@ -44,20 +44,20 @@ pub fn round(step: &mut [f64], error: f64, bytes: &mut Vec<u8>) {
 /// Fills `step` with a piece of the length that [`round`] was given, and takes its bytes off the front of `bytes`. Pieces may
 /// also be joined or cut at whole blocks.
 pub fn read(bytes: &mut &[u8], step: &mut [f64]) -> Result<(), Damaged> {
-    let (mut take, mut codes) = (|len: usize| bytes.split_off(..len).ok_or(Damaged), [0; BLOCK]);
+    let mut codes = [0; BLOCK];
     for block in step.chunks_mut(BLOCK) {
         let len = block.len();
-        match take(1)?[0] {
+        match take(bytes, 1)?[0] {
             ZEROS => block.fill(0.0),
             UNROUNDED => {
-                let values = take(8 * len)?.as_chunks().0;
+                let values = take(bytes, 8 * len)?.as_chunks().0;
                 block.iter_mut().zip(values).for_each(|(value, &bytes)| *value = f64::from_le_bytes(bytes));
             }
             bits => {
                 let (width, mut unit) = (Width::new(bits).ok_or(Damaged)?, [0; 8]);
-                unit[8 - UNIT_BYTES..].copy_from_slice(take(UNIT_BYTES)?);
-                let words = Words::from_bytes(width, len, take(width.bytes(len))?).map_err(|_| Damaged)?;
-                words.read_signed(0, &mut codes[..len]);
+                unit[8 - UNIT_BYTES..].copy_from_slice(take(bytes, UNIT_BYTES)?);
+                Words::read_signed_from(width, bytes, &mut codes[..len]).map_err(|_| Damaged)?;
+                take(bytes, width.bytes(len))?;
                 expand(&codes, f64::from_le_bytes(unit), block);
             }
         }
@@ -85,6 +85,10 @@ enum Block {
     Zeros,
     Rounded { width: Width, unit: f64 },
     Unrounded,
+}
+
+fn take<'a>(bytes: &mut &'a [u8], len: usize) -> Result<&'a [u8], Damaged> {
+    bytes.split_off(..len).ok_or(Damaged)
 }
 
 /// Takes the least width, from a low guess upwards, at which the measured error is small enough.

@@ -4,6 +4,8 @@ use half::{bf16, f16};
 use multiversion::multiversion;
 use serde::{Deserialize, Serialize};
 
+use crate::halves;
+
 /// The type of a tensor's elements. Charters sign a type by its position here, so add new ones at the end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -159,24 +161,26 @@ trait Element<const N: usize> {
 }
 
 macro_rules! float_element {
-    ($float:ty, $size:literal, $narrow:expr) => {
+    ($float:ty, $size:literal, $widen:expr, $narrow:expr) => {
         impl Element<$size> for $float {
+            #[inline(always)]
             fn value(bytes: [u8; $size]) -> f64 {
-                Self::from_le_bytes(bytes).into()
+                $widen(Self::from_le_bytes(bytes)).into()
             }
+            #[inline(always)]
             fn plus(old: [u8; $size], change: f64) -> [u8; $size] {
-                let largest = f64::from(Self::MAX);
+                let largest = Self::value(Self::MAX.to_le_bytes());
                 $narrow((Self::value(old) + change).clamp(-largest, largest)).to_le_bytes()
             }
         }
     };
 }
 
-float_element!(f64, 8, |value: f64| value);
-float_element!(f32, 4, |value| value as f32);
+float_element!(f64, 8, |value: f64| value, |value: f64| value);
+float_element!(f32, 4, |value: f32| value, |value| value as f32);
 // Always by way of f32: `from_f64` rounds once or twice depending on the processor.
-float_element!(f16, 2, |value| f16::from_f32(value as f32));
-float_element!(bf16, 2, |value| bf16::from_f32(value as f32));
+float_element!(f16, 2, halves::widen_float16, |value| halves::to_float16(value as f32));
+float_element!(bf16, 2, halves::widen_bfloat16, |value| halves::to_bfloat16(value as f32));
 
 /// Integers go by way of `i128`, as `f64` would lose the low bits of a large counter.
 macro_rules! integer_elements {

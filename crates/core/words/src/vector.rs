@@ -116,6 +116,21 @@ impl Words {
         }
     }
 
+    /// Fills `values` from the words at the start of `bytes`, as [`Self::from_bytes`] and [`Self::read_signed`] would. If enough
+    /// other bytes follow, it does not copy the words first.
+    pub fn read_signed_from(width: Width, bytes: &[u8], values: &mut [i64]) -> Result<(), Malformed> {
+        let (len, own_bytes) = (values.len(), width.bytes(values.len()));
+        match values.as_chunks_mut() {
+            (groups, []) if bytes.len() >= own_bytes + size_of::<Limb>() => {
+                unpack(width.bits(), bytes, groups)
+            }
+            _ => {
+                Self::from_bytes(width, len, bytes.get(..own_bytes).unwrap_or(bytes))?.read_signed(0, values)
+            }
+        }
+        Ok(())
+    }
+
     /// All words, read in two's complement.
     pub fn to_signed(&self) -> Vec<i64> {
         let mut values = vec![0; self.len];
