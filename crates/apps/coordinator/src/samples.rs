@@ -212,6 +212,7 @@ fn documents() -> Samples {
         DeletionAllowed { rule, by },
         Deleted { from, before },
         TeamsFormed { teams, from_study },
+        MandateEnded { cause },
         TeamsOrdered { by },
         KeptOnNodes { version, by };
         except Event::Alliance(_)

@@ -5,12 +5,14 @@
 //! [`studies`] runs an agent for each of a hospital's studies, and shares the machine among their trainers.
 //! [`budget`] is the hospital's record of what studies with differential privacy have spent.
 //! [`policy`] holds the hospital's own rules, and [`activity`] its record of what left the site.
-//! [`approved_code`] is the kit's copy of the signed code that the hospital has approved.
+//! [`approved_code`] is the kit's copy of the signed code that the hospital has approved, and [`mandates`] its record of
+//! what each study lead has used.
 
 pub mod activity;
 mod agent;
 pub mod approved_code;
 pub mod budget;
+pub mod mandates;
 pub mod policy;
 #[cfg(test)]
 mod samples;

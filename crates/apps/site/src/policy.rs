@@ -2,7 +2,7 @@
 
 mod misnamed;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::io::ErrorKind;
 use std::num::NonZeroU32;
@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 use chrono::{Local, NaiveTime};
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Name, typed_toml};
+use wardround_identity::{Name, Time, typed_toml};
 use wardround_protocol::Charter;
 use wardround_protocol::privacy::Unit;
 
@@ -34,6 +34,8 @@ pub struct Policy {
     pub privacy_unit: Option<Unit>,
     /// The charter must name its code.
     pub require_signed_code: bool,
+    /// The leads whose new code needs no approval, within a mandate that the hospital has approved.
+    pub trusted_leads: BTreeSet<Name>,
     /// When the site joins rounds. With `None` it always does.
     pub hours: Option<Vec<Hours>>,
     /// How many trainers an agent for all studies runs at once. With `None` there is no limit.
@@ -160,7 +162,7 @@ impl Policy {
         Ok(policy)
     }
 
-    /// Judges the signed terms alone. The state machine holds every invitation to those.
+    /// Judges the signed terms, and by this machine's clock any mandate. The state machine holds every invitation to those.
     pub fn check(&self, charter: &Charter, site: &Name) -> Result<(), AgainstPolicy> {
         let mut broken = Vec::new();
         if charter.least_quorum < self.least_quorum {
@@ -189,6 +191,9 @@ impl Policy {
                 "it shows counts of only {} record(s), and least_cell is {}",
                 charter.disclosure.least_cell, self.least_cell
             ));
+        }
+        if let Some(mandate) = charter.mandate().filter(|it| it.check_in_force(Time::now()).is_err()) {
+            broken.push(format!("the mandate of its lead expired at {}", mandate.expires_at));
         }
         if self.require_signed_code && charter.trainer.is_none() {
             broken.push("it names no code, and require_signed_code is true".into());
@@ -244,6 +249,7 @@ impl fmt::Display for Policy {
             require_privacy,
             privacy_unit,
             require_signed_code,
+            trusted_leads,
             hours: _,
             max_trainers,
             trainer,
@@ -267,6 +273,12 @@ impl fmt::Display for Policy {
                 .map(|unit| format!("differential privacy for the {unit}"))
                 .or(require_privacy.then(|| "differential privacy".into())),
             require_signed_code.then(|| "only signed code".into()),
+            (!trusted_leads.is_empty()).then(|| {
+                format!(
+                    "any code from {}",
+                    Vec::from_iter(trusted_leads.iter().map(Name::as_str)).join(" and ")
+                )
+            }),
             (!data.is_empty()).then(|| format!("the records {}", Vec::from_iter(records).join(" and "))),
             self.hours_in_words().map(|hours| format!("rounds only in {hours}")),
             max_trainers.map(|most| format!("at most {most} trainer(s) at once")),

@@ -8,6 +8,7 @@ use crate::agent::store::Owner;
 use crate::agent::training::used_models::UsedModel;
 use crate::budget::record;
 use crate::machine::Memory;
+use crate::mandates;
 
 #[test]
 fn samples() {
@@ -41,6 +42,7 @@ fn samples() {
         .binary::<(Owner, Memory)>("memory")
         .json_from("activity", acts.map(as_an_entry))
         .json::<record::Line>("budget line")
+        .json::<mandates::Stored<mandates::Record>>("mandate")
         .json_from("used model", [in_use])
         .check();
     // The kit has these lines, so a new kind of them leaves the state folder's format as it is.

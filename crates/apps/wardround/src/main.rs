@@ -8,6 +8,7 @@ mod charter_file;
 mod commands;
 mod confined_trainer;
 mod confinement;
+mod mandate_file;
 mod model_file;
 mod packages;
 mod plain_words;
@@ -52,7 +53,7 @@ enum Command {
     Init(init::Args),
     /// Try a study on this machine, with real nodes and your trainer at every site
     Dev(dev::Args),
-    /// At a hospital: read a study's signed terms, and agree to them
+    /// At a hospital: read a study's signed terms or a lead's mandate, and agree to them
     Approve(approve::Args),
     /// At a hospital: set the limit on the privacy that studies may spend, and see what they have spent
     Budget(budget::Args),

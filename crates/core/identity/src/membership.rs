@@ -42,6 +42,8 @@ pub enum Role {
     /// The key that all nodes share, which renews certificates and signs audit checkpoints. Each key that replaces
     /// another has a higher key epoch.
     Cluster { epoch: u32 },
+    /// Signs, starts and steers studies of her own, within a mandate from the root.
+    Lead,
 }
 
 impl Role {
@@ -62,6 +64,7 @@ impl fmt::Display for Role {
             Self::Reader => f.write_str("reader"),
             Self::Auditor => f.write_str("auditor"),
             Self::Operator => f.write_str("operator"),
+            Self::Lead => f.write_str("lead"),
             Self::Node { id } => write!(f, "node {id}"),
             Self::Cluster { epoch } => write!(f, "cluster key {epoch}"),
         }

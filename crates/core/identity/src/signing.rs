@@ -18,6 +18,12 @@ pub trait Statement: Serialize {
     fn signed_digest(&self) -> Digest {
         Digest::of_value(Self::DOMAIN, &self)
     }
+
+    /// The key that must have signed, for this to count as the word of `authority`. A type overrides this only if the
+    /// authority can let another sign it, and must then check that permission.
+    fn signer(&self, authority: &PublicKey) -> Result<PublicKey, BadSignature> {
+        Ok(*authority)
+    }
 }
 
 /// A statement and a signature that may or may not be valid: call [`Signed::verify`].
@@ -102,7 +108,7 @@ impl PublicKey {
 impl<T: Statement> Signed<T> {
     /// Strict: weak keys and malleable signatures are refused, so every verifier gives the same answer.
     pub fn verify(&self, signer: &PublicKey) -> Result<&T, BadSignature> {
-        signer.verify_bytes(&message(&self.body), &self.signature)?;
+        self.body.signer(signer)?.verify_bytes(&message(&self.body), &self.signature)?;
         Ok(&self.body)
     }
 
@@ -115,7 +121,8 @@ impl<T: Statement> Signed<T> {
         let usable = |key: &PublicKey| {
             ed25519_dalek::VerifyingKey::from_bytes(&key.0).ok().filter(|key| !key.is_weak())
         };
-        let keys: Option<Vec<_>> = statements.iter().map(|(_, key)| usable(key)).collect();
+        let keys: Option<Vec<_>> =
+            statements.iter().map(|(signed, key)| usable(&signed.body.signer(key).ok()?)).collect();
         let messages: Vec<_> = statements.iter().map(|(signed, _)| message(&signed.body)).collect();
         let messages: Vec<_> = messages.iter().map(Vec::as_slice).collect();
         let signatures: Vec<_> = statements

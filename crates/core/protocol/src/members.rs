@@ -23,11 +23,13 @@ impl Members {
         self.sites.as_ref().is_none_or(|sites| sites.contains(site))
     }
 
-    /// Whether this member may know of the study. Operators, auditors and nodes serve the whole cluster.
+    /// Whether this member may know of the study. Operators, auditors and nodes serve the whole cluster. A lead is in no
+    /// list, and knows only of the studies that she has signed.
     pub fn include(&self, member: &Membership) -> bool {
         match member.role {
             Role::Site => self.has_site(&member.name),
             Role::Reader => self.readers.as_ref().is_none_or(|readers| readers.contains(&member.name)),
+            Role::Lead => false,
             Role::Operator | Role::Auditor | Role::Node { .. } | Role::Cluster { .. } => true,
         }
     }

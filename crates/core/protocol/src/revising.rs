@@ -75,6 +75,12 @@ pub enum BadRevision {
     LastingTerms(String),
     #[error(transparent)]
     Invalid(#[from] InvalidStudy),
+    #[error("the root has signed or revised this study, so only the root can revise it")]
+    NotTheLeads,
+    #[error(
+        "a lead's revision cannot change {0}; undo that change, start a new study, or have the root sign it"
+    )]
+    ClosedToALead(String),
 }
 
 impl Charter {
@@ -93,6 +99,15 @@ impl Charter {
         let changed = self.lasting_terms_changed_from(in_force);
         if !changed.is_empty() {
             return Err(BadRevision::LastingTerms(changed.join(", ")));
+        }
+        if self.lead().is_some() {
+            if self.lead() != in_force.lead() {
+                return Err(BadRevision::NotTheLeads);
+            }
+            let changed = self.changes_closed_to_a_lead(in_force);
+            if !changed.is_empty() {
+                return Err(BadRevision::ClosedToALead(changed.join(", ")));
+            }
         }
         revision.settings.check(self)?;
         revision.settings.check_first_time_box(self)?;

@@ -68,6 +68,7 @@ fn vectors() -> BTreeMap<&'static str, String> {
         schedule: None,
         best: None,
         scores_last: false,
+        delegation: None,
         read_from: None,
         accepted_risks: Default::default(),
         local_from: None,

@@ -25,6 +25,10 @@ pub(super) fn check(round: u64, invitation: Invitation, root: &PublicKey) -> Res
     if let Some(rule) = charter.team_rule() {
         rule.check(&invitation.teams).map_err(Misbehaviour::UnsoundTeams)?;
     }
+    if let Some(mandated) = charter.mandated_teams() {
+        let is_mandated = |team| mandated.iter().any(|it| it == team);
+        require(invitation.teams.iter().all(is_mandated), Misbehaviour::TeamsAgainstMandate)?;
+    }
     let may_score = charter.scores_last && charter.privacy.is_none();
     require(may_score || !invitation.is_scoring, Misbehaviour::UnsignedScoring)?;
     require(charter.names_origins(&invitation.local_from), Misbehaviour::UnsignedLocalTensors)?;

@@ -26,6 +26,8 @@ pub enum Misbehaviour {
     UnsoundDisclosure(wardround_protocol::BadShownSites),
     #[error("its invitation has a team that would not hide its sites: {0}")]
     UnsoundTeams(wardround_disclosure::Unfit),
+    #[error("its invitation has other teams or weights than the lead's mandate")]
+    TeamsAgainstMandate,
     #[error(
         "its invitation gives {site} no team, or another weight than the site has dealt or the charter allows"
     )]

@@ -145,7 +145,7 @@ mod tests {
         let as_a_line = |event: String| event.replacen('{', r#"{"seq":1,"at":2,"#, 1);
         let mut lines = released("documents", "audit line");
         lines.extend(released("documents", "audit event").into_iter().map(as_a_line));
-        let view = SiteView { site: "a".parse().unwrap(), studies: Default::default() };
+        let view = SiteView { site: "a".parse().ok(), studies: Default::default() };
         let mut retired = BTreeSet::new();
         for text in lines {
             let logged = Logged::read(text.as_bytes()).unwrap_or_else(|error| panic!("{error}: {text}"));

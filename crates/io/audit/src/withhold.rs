@@ -13,9 +13,10 @@ use wardround_protocol::Members;
 
 use crate::readers::{Heading, Readers};
 
-/// What one site may see.
+/// What one site may see, or one lead.
 pub struct SiteView {
-    pub site: Name,
+    /// It is `None` for a lead, who may have the name of a site.
+    pub site: Option<Name>,
     /// The studies whose charters admit the site, each with its members.
     pub studies: BTreeMap<Name, Members>,
 }
@@ -52,14 +53,14 @@ impl SiteView {
         match readers {
             Readers::SitesOf(study) => self.studies.contains_key(study),
             Readers::PeersOf(site) => self.shares_a_study_with(site),
-            Readers::Site(site) => *site == self.site,
+            Readers::Site(site) => Some(site) == self.site.as_ref(),
             Readers::EverySite => true,
             Readers::NoSite => false,
         }
     }
 
     fn shares_a_study_with(&self, site: &Name) -> bool {
-        *site == self.site || self.studies.values().any(|members| members.has_site(site))
+        Some(site) == self.site.as_ref() || self.studies.values().any(|members| members.has_site(site))
     }
 }
 

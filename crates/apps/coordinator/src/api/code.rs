@@ -9,9 +9,9 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use futures::TryStreamExt;
 use wardround_identity::{Digest, Membership, Role, Signed, codec};
-use wardround_ledger::{Command, Ledger, Rejection};
+use wardround_ledger::{Command, Ledger};
 use wardround_protocol::code::MAX_CODE_BYTES;
-use wardround_protocol::{Charter, CodeQuery, Settings};
+use wardround_protocol::{Charter, CodeQuery, Refusal, Settings};
 
 use super::call::Call;
 use super::cluster::keep_model;
@@ -30,10 +30,10 @@ pub async fn keep(
     call: Call,
     body: Body,
 ) -> Reply<Vec<u8>> {
-    call.acting_operator().await?;
+    let by = call.acting_operator_or_lead().await?;
     let ((charter, settings, bytes), pieces) =
         heartbeats.during(call.read_new_study(body, MAX_OPERATION_BYTES)).await?;
-    let code = match heartbeats.during(code_to_keep(&call, &files, &charter, &settings, bytes)).await {
+    let code = match heartbeats.during(code_to_keep(&call, &by, &files, &charter, &settings, bytes)).await {
         Ok(code) => code,
         Err(failure) => {
             // The sender hears the answer only once it has sent everything.
@@ -53,7 +53,7 @@ pub async fn keep(
     files.promise(label);
     let content = heartbeats.during(file.finish()).await?;
     let storing_nodes = heartbeats.during(keep_model(&call, &gossip, &files, label, content)).await?;
-    call.propose(Command::KeepCode { code, storing_nodes }).await?;
+    call.propose(Command::KeepCode { code, storing_nodes, lead: charter.body.lead().cloned() }).await?;
     Ok(codec::encode(&()))
 }
 
@@ -81,16 +81,18 @@ pub async fn send(
 /// The digest of the code, unless its study could never start. The nodes would then keep it in vain.
 async fn code_to_keep(
     call: &Call,
+    by: &Membership,
     files: &Files,
     charter: &Signed<Charter>,
     settings: &Settings,
     bytes: u64,
 ) -> Reply<Digest> {
+    call.insist_on(charter.body.may_be_given_by(by), Refusal::Forbidden).await?;
     call.log.barrier().await?;
-    let root = &call.access.kit.root;
+    let (root, now) = (&call.access.kit.root, call.log.now());
     let checked = match charter.body.revision {
-        Some(_) => charter.verify(root).map(drop).or(Err(Rejection::ForeignCharter)),
-        None => call.log.ledger().check_new_study(charter, settings, root),
+        Some(_) => call.log.ledger().check_signed_revision(charter, root, now),
+        None => call.log.ledger().check_new_study(charter, settings, root, now),
     };
     checked.map_err(|rejection| Failure::Rejected(rejection.to_string()))?;
     let code = charter.body.code().filter(|_| bytes <= MAX_CODE_BYTES as u64);

@@ -10,7 +10,7 @@ use futures::TryStreamExt;
 use wardround_identity::codec;
 use wardround_ledger::Command;
 use wardround_net::blocking;
-use wardround_protocol::{Act, Charter, check_file_sizes, check_model_size};
+use wardround_protocol::{Act, Charter, Refusal, check_file_sizes, check_model_size};
 
 use super::call::Call;
 use super::failure::{Failure, Reply};
@@ -28,12 +28,13 @@ pub async fn start(
     call: Call,
     body: Body,
 ) -> Reply<Vec<u8>> {
-    let by = call.acting_operator().await?;
+    let by = call.acting_operator_or_lead().await?;
     let ((charter, settings, bytes), pieces) =
         heartbeats.during(call.read_new_study(body, MAX_OPERATION_BYTES)).await?;
     let model = heartbeats.during(take_first_model(&call, &files, &charter.body, bytes, pieces)).await;
     let (_, authorship) =
         call.order(Act::StartStudy { charter: charter.body.digest(), settings: settings.clone() }).await?;
+    call.insist_on(charter.body.may_be_given_by(&by), Refusal::Forbidden).await?;
     let model = model?;
     let (tensors, mut file) = (charter.body.tensors.clone(), model.as_model());
     let check = move || {
@@ -46,7 +47,8 @@ pub async fn start(
     heartbeats.during(blocking(check)).await?;
     call.log.barrier().await?;
     // The nodes would keep the model of a study that never starts until they are restarted.
-    let checked = call.log.ledger().check_new_study(&charter, &settings, &call.access.kit.root);
+    let checked =
+        call.log.ledger().check_new_study(&charter, &settings, &call.access.kit.root, call.log.now());
     checked.map_err(|rejection| Failure::Rejected(rejection.to_string()))?;
     let is_new = call.log.ledger().studies().named(&charter.body.name).is_none();
     if is_new {

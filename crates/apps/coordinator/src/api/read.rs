@@ -168,7 +168,7 @@ async fn catch_up_if_asked(call: &Call) -> Reply<()> {
 }
 
 fn may_read_models(role: Role) -> bool {
-    matches!(role, Role::Site | Role::Reader | Role::Operator)
+    matches!(role, Role::Site | Role::Reader | Role::Lead | Role::Operator)
 }
 
 /// A version, with the digest of its study. A caller may have heard of a version from a node that is a moment ahead of this one.

@@ -95,7 +95,7 @@ async fn check(
     let take_ups = call.log.ledger().studies().take_ups();
     let others = others(call, charter);
     if !others.is_empty() {
-        compare(call, files, others, model.await?).await?;
+        compare(call, files, charter.lead(), others, model.await?).await?;
     }
     let same_values = same_values.await;
     call.log.propose(Command::Compared { study: charter.digest(), take_ups, same_values }).await?;
@@ -105,18 +105,21 @@ async fn check(
 async fn compare(
     call: &Call,
     files: &Files,
+    lead: Option<&Name>,
     others: Vec<(Name, Vec<Digest>)>,
     mut ours: ModelFile,
 ) -> Reply<()> {
     for (other, kept) in others {
-        let (model, mut theirs) = open_any(files, &other, kept).await?;
+        let is_known = call.log.ledger().studies().is_known_to(lead, &other);
+        let (model, mut theirs) = open_any(files, Some(&other).filter(|_| is_known), kept).await?;
         let their_hash;
         (their_hash, ours) = blocking(move || (hash_with_values(&mut theirs, &mut ours), ours)).await;
         let Some(hash) = their_hash.map_err(|error| cannot_compare(model, error))? else { continue };
         let trains_on_it =
             call.log.ledger().studies().named(&other).is_some_and(|study| study.trains_on(hash));
         if trains_on_it || is_among(files, versions_with_sums(call, &other), &ours).await? {
-            return Err(Failure::Rejected(Rejection::SameModel(other).to_string()));
+            let rejection = if is_known { Rejection::SameModel(other) } else { Rejection::ModelOfAnother };
+            return Err(Failure::Rejected(rejection.to_string()));
         }
     }
     Ok(())
@@ -166,15 +169,16 @@ fn latest_kept(versions: &Versions) -> Vec<Digest> {
     kept.map(|version| version.hash).take(MOST_VERSIONS_TRIED).collect()
 }
 
-/// Any version has the study's header, so the loss of its newest holds up no other study.
-async fn open_any(files: &Files, study: &Name, models: Vec<Digest>) -> Reply<(Digest, ModelFile)> {
+/// Any version has the study's header, so the loss of its newest holds up no other study. A lead is not told whose they are.
+async fn open_any(files: &Files, study: Option<&Name>, models: Vec<Digest>) -> Reply<(Digest, ModelFile)> {
     for hash in models {
         if let Ok(file) = files.model_file(hash).await {
             return Ok((hash, file));
         }
     }
+    let study = study.map_or("another study".into(), |name| format!("the study {name}"));
     Err(Failure::Unavailable(format!(
-        "it cannot read the last models of the study {study} to compare them with this one. If they are lost for good, \
+        "it cannot read the last models of {study} to compare them with this one. If they are lost for good, \
          stop that study, and delete it with `wardround study sign-delete --all`"
     )))
 }

@@ -10,8 +10,8 @@ use crate::approved_code::ApprovedCode;
 
 /// How the names end that editors and people give to earlier copies of a file.
 const BACKUPS: [&str; 7] = ["~", "#", ".bak", ".old", ".orig", ".swo", ".swp"];
-/// How the names of a kit's own files begin that go on with the name of a study or a data set.
-const OWN_FILES: [&str; 3] = ["approved-", "budget-", "seen-version-"];
+/// How the names of a kit's own files begin that go on with the name of a study, a data set or a lead.
+const OWN_FILES: [&str; 4] = ["approved-", "budget-", crate::mandates::FILE_PREFIX, "seen-version-"];
 /// A kit's own records can be long, and a policy begins well within this.
 const MOST_BYTES_READ: u64 = 64 << 10;
 /// How many folders deep a policy is looked for. A kit may have been made in a folder that holds much else.

@@ -21,7 +21,7 @@ use super::host::Host;
 use super::listed_folders::{self, StateFolder};
 use super::one::{Hospital, Options, Work};
 use super::seats::Seats;
-use super::{interim, place};
+use super::{adoption, interim, place};
 use crate::agent::{EVIDENCE_FILE, Stopped, stored_memory};
 use crate::policy::Policy;
 
@@ -88,6 +88,7 @@ pub async fn serve<H: Host>(hospital: Arc<Hospital<H>>) -> Result<()> {
         shut_out = all.run() => shut_out,
         shut_out = keep_credentials_fresh(&nodes) => shut_out,
         never = hospital.failures.keep_reporting(true) => never,
+        never = adoption::keep_adopting(kit_dir) => never,
     };
     all.wind_up().await;
     Err(Stopped::ShutOut(shut_out).into())

@@ -4,9 +4,11 @@
 //! series in turn, and `all` for every approved study side by side. `recipe` chooses a study's trainer, and
 //! `managed_trainer` starts and stops it. `signed_code` has what a trainer needs if the charter names it.
 //! `place` finds a study's state folder, and `listed_folders` is the kit's record
-//! of those. `failures` tells the coordinator why a study cannot start. Processes and connections come from a [`Host`], so
+//! of those. `failures` tells the coordinator why a study cannot start, and `adoption` approves leads' studies.
+//! Processes and connections come from a [`Host`], so
 //! that a simulator can supply its own.
 
+mod adoption;
 mod all;
 mod assignment;
 mod ended_runs;

@@ -7,8 +7,8 @@ use anyhow::{Result, ensure};
 use serde::Serialize;
 use wardround_identity::{Approvals, Kit, Name};
 use wardround_program::output::Output;
-use wardround_protocol::Charter;
 use wardround_protocol::privacy::{Privacy, Unit};
+use wardround_protocol::{Charter, Mandate};
 use wardround_site::budget::{Account, Budget, BudgetError, Limit};
 
 #[derive(clap::Args)]
@@ -135,6 +135,27 @@ impl ChargeArgs {
         Ok(text)
     }
 
+    /// The data set to which the studies of a mandate that is about to be approved will be charged, if they add noise. If
+    /// that has no limit yet, the mandate's becomes it.
+    pub fn for_mandate(&self, kit: &Path, mandate: &Mandate) -> Result<Option<Name>> {
+        let Some(total) = mandate.privacy else { return Ok(None) };
+        let budget = self.named_budget(kit)?;
+        check_is_no_second_budget(kit, &budget)?;
+        if budget.account()?.is_none() {
+            budget.set_limit(Limit { unit: total.unit, epsilon: total.epsilon, delta: total.delta })?;
+        }
+        Ok(Some(budget.data_set))
+    }
+
+    /// These options for a study whose mandate is charged to this data set.
+    pub fn or_data_set(self, data_set: Option<Name>) -> Self {
+        Self { data_set: self.data_set.or(data_set), ..self }
+    }
+
+    fn named_budget(&self, kit: &Path) -> Result<Budget> {
+        Ok(Budget::of(kit, self.data_set.clone().map_or_else(|| Budget::USUAL_DATA_SET.parse(), Ok)?))
+    }
+
     fn charge_run(
         &self,
         kit: &Path,
@@ -151,20 +172,24 @@ impl ChargeArgs {
                 return Err(BudgetError::OtherDataSet(known.data_set).into());
             }
             (Some(known), _) => known,
-            (None, Some(wanted)) => Budget::of(kit, wanted.clone()),
-            (None, None) => Budget::of(kit, Budget::USUAL_DATA_SET.parse()?),
+            (None, _) => self.named_budget(kit)?,
         };
-        let (is_new, name) = (budget.account()?.is_none(), &budget.data_set);
-        // Otherwise a forgotten or mistyped name would give the study a budget of its own, beside the hospital's limit.
-        let others = Budget::all(kit)?.into_iter().map(|it| it.data_set).filter(|other| other != name);
-        let others = Vec::from_iter(others.map(|other| other.to_string())).join(", ");
-        ensure!(
-            !is_new || others.is_empty(),
-            "this hospital has set no limit for the data set {name}, only for {others}. Name the study's records with \
-             --data-set. If they share no patient with those, first run `wardround budget --data-set {name} --epsilon E`"
-        );
+        check_is_no_second_budget(kit, &budget)?;
         Ok(budget.add_study(&charter.name, digest, terms, made.unwrap_or(0))?)
     }
+}
+
+fn check_is_no_second_budget(kit: &Path, budget: &Budget) -> Result<()> {
+    let (is_new, name) = (budget.account()?.is_none(), &budget.data_set);
+    // Otherwise a forgotten or mistyped name would give the study a budget of its own, beside the hospital's limit.
+    let others = Budget::all(kit)?.into_iter().map(|it| it.data_set).filter(|other| other != name);
+    let others = Vec::from_iter(others.map(|other| other.to_string())).join(", ");
+    ensure!(
+        !is_new || others.is_empty(),
+        "this hospital has set no limit for the data set {name}, only for {others}. Name the study's records with \
+             --data-set. If they share no patient with those, first run `wardround budget --data-set {name} --epsilon E`"
+    );
+    Ok(())
 }
 
 fn describe(account: &Account) -> String {

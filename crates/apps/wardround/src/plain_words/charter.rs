@@ -48,8 +48,12 @@ pub fn describe(charter: &Charter) -> String {
         data: _,
         trainer: _,
         revision: _,
+        delegation: _,
         read_from: _,
     } = charter;
+    let signer = charter.mandate().map_or("the alliance's root".into(), |mandate| {
+        format!("the lead {}, under the root's mandate {},", mandate.lead, mandate.digest())
+    });
     let risks = String::from_iter(
         accepted_risks.iter().map(|&risk| format!("\n- ACCEPTED RISK: {}", describe_risk(risk))),
     );
@@ -125,7 +129,7 @@ pub fn describe(charter: &Charter) -> String {
         describe_metrics(metrics, *disclosure)
     };
     format!(
-        "The study {name}, signed by the alliance's root at {signed_at}.\n\
+        "The study {name}, signed by {signer} at {signed_at}.\n\
          Its charter has the digest {digest}.\n\
          \n\
          {code}{series}{members}{revision}\n\
@@ -334,7 +338,7 @@ fn describe_series(series: &Series) -> String {
 }
 
 /// An update's size is its L2 norm.
-fn describe_clipping(clip_norm: ClipNorm, outlier_factor: u32, colluders: u32) -> String {
+pub fn describe_clipping(clip_norm: ClipNorm, outlier_factor: u32, colluders: u32) -> String {
     match clip_norm {
         ClipNorm::Outliers => {
             format!(

@@ -3,6 +3,7 @@
 pub mod charter;
 pub mod choosing;
 pub mod code;
+pub mod mandate;
 pub mod privacy;
 mod revision;
 mod sums;

@@ -21,6 +21,10 @@ pub fn describe(charter: &Charter) -> String {
              and the study then waits for any that is absent."
         }
     };
+    let form = charter.mandated_teams().map_or(form.into(), |teams| {
+        let teams = Vec::from_iter(teams.iter().map(describe_team)).join("; ");
+        format!("The mandate fixes them and their weights: {teams}. If a hospital is absent, the round goes without its team.")
+    });
     format!(
         "- Hospitals are counted in fixed teams, and every sum is over whole teams. So no absence or repeat separates a \
          hospital's update from its mates'. {form}\n\
@@ -31,6 +35,11 @@ pub fn describe(charter: &Charter) -> String {
          - A hospital whose training leaves the model unchanged hides nobody, so its agent may have to withdraw. The \
          coordinator and the other hospitals then learn that this hospital's update was zero."
     )
+}
+
+/// The sites of a team, each with its weight.
+pub fn describe_team(team: &wardround_disclosure::Team) -> String {
+    Vec::from_iter(team.0.iter().map(|(site, weight)| format!("{site} ({weight})"))).join(", ")
 }
 
 /// A section on the teams of a study that is being signed, and how often its rounds will lack their quorum. `samples` has

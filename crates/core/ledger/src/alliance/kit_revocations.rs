@@ -24,7 +24,7 @@ impl KitRevocation {
         match member.role {
             // Its agent must stop, and its hospital needs a new key, as after any revocation.
             Role::Site => Some((Self::SiteKey(member.key), Refusal::Revoked)),
-            Role::Operator | Role::Auditor | Role::Reader => {
+            Role::Operator | Role::Auditor | Role::Reader | Role::Lead => {
                 Some((Self::Staff(member.role, member.name.clone()), Refusal::RevokedInKit))
             }
             Role::Node { .. } | Role::Cluster { .. } => None,

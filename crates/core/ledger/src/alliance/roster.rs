@@ -73,6 +73,10 @@ impl Roster {
         self.standing(name, site, now).refusal().map_or(Ok(site), Err)
     }
 
+    pub(crate) fn has_revoked_lead(&self, lead: &Name) -> bool {
+        self.revoked_staff.contains(&(Role::Lead, lead.clone()))
+    }
+
     pub fn convicted(&self) -> &BTreeSet<Name> {
         &self.convicted
     }
@@ -200,7 +204,7 @@ impl Roster {
     ) -> Result<(), Rejection> {
         match role {
             Role::Operator if name == *by => return Err(Rejection::OwnKit),
-            Role::Operator | Role::Auditor | Role::Reader => {}
+            Role::Operator | Role::Auditor | Role::Reader | Role::Lead => {}
             _ => return Err(Rejection::NotStaff),
         }
         if self.revoked_staff.insert((role, name.clone())) {

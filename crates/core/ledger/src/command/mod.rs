@@ -154,6 +154,8 @@ pub enum Command {
     KeepCode {
         code: Digest,
         storing_nodes: Vec<BootId>,
+        /// The lead for whose charter it was sent, if any.
+        lead: Option<Name>,
     },
 }
 

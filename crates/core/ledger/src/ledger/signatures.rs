@@ -99,7 +99,7 @@ impl Ledger {
         is_for_this: impl FnOnce(&Order) -> bool,
     ) -> Result<(), Outcome> {
         let is_signed = matches!(authorship, Some(Authorship::Order { operator, order })
-            if by.role == Role::Operator
+            if matches!(by.role, Role::Operator | Role::Lead)
                 && operator.verify(root) == Ok(by)
                 && order.verify(&by.key).is_ok_and(|order| Some(order.origin) == self.origin() && is_for_this(order)));
         if is_signed { Ok(()) } else { Err(Outcome::Rejected(Rejection::NotSigned)) }

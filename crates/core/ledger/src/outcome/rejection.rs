@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::Name;
-use wardround_protocol::{BadRevision, InvalidStudy};
+use wardround_protocol::{BadRevision, BeyondMandate, InvalidStudy};
 
 /// Why an operator's act makes no sense. Unlike a refusal, it is no judgement of the caller.
 #[derive(Clone, Debug, PartialEq, thiserror::Error, Serialize, Deserialize)]
@@ -108,7 +108,7 @@ pub enum Rejection {
     SoleReplica,
     #[error("version {0} was archived meanwhile; try again")]
     Archived(u64),
-    #[error("only an operator, an auditor or a reader is revoked by role and name")]
+    #[error("only an operator, an auditor, a reader or a lead is revoked by role and name")]
     NotStaff,
     #[error(
         "without node {0}, no majority of the replicas would be left; first bring back or replace those that are \
@@ -184,4 +184,13 @@ pub enum Rejection {
          [\"same_model\"], which forms new teams and can show most hospitals' updates"
     )]
     UnfitTeams { earlier: Name, why: String },
+    #[error(transparent)]
+    BeyondMandate(#[from] BeyondMandate),
+    #[error("the lead {0} has been revoked, so only a revision of the root's lets a study of hers go on")]
+    LeadRevoked(Name),
+    #[error(
+        "a study that is not this lead's has used or made this model, and the two studies' sums could be subtracted. Start \
+         from other weights. If the mandate lists the risk same_model, the study may accept that instead"
+    )]
+    ModelOfAnother,
 }

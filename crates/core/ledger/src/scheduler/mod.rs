@@ -111,6 +111,10 @@ impl Scheduler {
 
     /// The next step to propose, if it is time for one. Unmasking is not among them: see [`crate::Unmasking`].
     pub fn decide(&mut self, study: &Study, roster: &Roster, liveness: &Liveness) -> Option<Command> {
+        if !study.is_finished() && study.mandate_end(roster, liveness.wall_clock).is_some() {
+            // The ledger learns the time only from its entries, and any entry then ends the study.
+            return Some(Command::Checkpoint);
+        }
         let gap = self.last_look.replace(liveness.now).map(|last| liveness.now.saturating_sub(last));
         // A gap far longer than any that was asked for means that the leader was frozen, which counts against nobody.
         let since_last_look = gap.filter(|&gap| gap <= 2 * self.timing.suspicion()).unwrap_or_default();

@@ -21,10 +21,17 @@ impl Studies {
         let Some((earlier, teams)) = earlier.max_by_key(|(_, teams)| !teams.is_empty()) else {
             return Ok(None);
         };
+        let refuse = |why: String| Rejection::UnfitTeams { earlier: earlier.name().clone(), why };
+        if let Some(mandate) = new.mandate() {
+            return if mandate.is_kept_by(&teams) {
+                Ok(None)
+            } else {
+                Err(refuse("its mandate has others".into()))
+            };
+        }
         if teams.is_empty() {
             return Ok(Some((earlier, teams)));
         }
-        let refuse = |why: String| Rejection::UnfitTeams { earlier: earlier.name().clone(), why };
         let heaviest = teams.iter().flat_map(|team| team.0.values().copied()).max().unwrap_or(0);
         if heaviest > new.max_weight {
             return Err(refuse(format!("a site weighs {heaviest} there, which is above max_samples")));

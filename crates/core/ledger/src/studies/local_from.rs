@@ -19,7 +19,8 @@ impl Studies {
             Some(LocalFrom::FirstModel) => return Ok(()),
             Some(LocalFrom::Unstated) | None => return self.check_needs_none(new),
         };
-        let Some(earlier) = studies.first().and_then(|name| self.named(name)) else {
+        let known = studies.first().filter(|name| self.is_known_to(new.lead(), name));
+        let Some(earlier) = known.and_then(|name| self.named(name)) else {
             return refuse(format!(
                 "its first model needs the hospitals' local tensors of the study {}, which this cluster has not run. \
                  {OR_AFRESH}",
@@ -56,6 +57,9 @@ impl Studies {
         for earlier in self.iter().filter(|it| !it.charter.body.tensors.local.is_empty()) {
             let version = self.versions_like(new, earlier).next();
             if let Some(Version { number: number @ 1.., .. }) = version {
+                if !self.is_known_to(new.lead(), earlier.name()) {
+                    return Err(Rejection::ModelOfAnother);
+                }
                 return refuse(format!(
                     "its first model is version {number} of {0}, which is incomplete without each hospital's local tensors. \
                      To carry those over, sign it with local = {1:?} and local_from = \"{0}\". {OR_AFRESH}",

@@ -4,6 +4,7 @@ pub(crate) mod comparisons;
 mod continued;
 pub(crate) mod figures_apart;
 pub(crate) mod kept_apart;
+mod leads;
 mod local_from;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,6 +30,7 @@ pub struct Studies {
     pub(crate) turns: BTreeMap<Digest, u64>,
     /// See [`Self::code`].
     code: BTreeSet<Digest>,
+    leads: BTreeMap<Name, leads::Lead>,
 }
 
 /// Each study's cursor at one moment, by the digest of its charter.
@@ -101,12 +103,16 @@ impl Studies {
         }
     }
 
-    pub(crate) fn keep_code(&mut self, code: Digest, _: OnMajority) {
+    pub(crate) fn keep_code(&mut self, code: Digest, lead: Option<Name>, _: OnMajority) {
+        if let Some(lead) = lead {
+            self.leads.entry(lead).or_default().code.insert(code);
+        }
         self.code.insert(code);
     }
 
     pub(crate) fn check_code_is_kept(&self, charter: &Charter) -> Result<(), Rejection> {
-        if charter.code().is_none_or(|code| self.code.contains(&code)) {
+        let kept = charter.lead().map_or(Some(&self.code), |lead| self.leads.get(lead).map(|it| &it.code));
+        if charter.code().is_none_or(|code| kept.is_some_and(|kept| kept.contains(&code))) {
             Ok(())
         } else {
             Err(Rejection::NoCode)

@@ -1,6 +1,6 @@
 //! How a revision is proposed, approved by hospitals, and takes effect between two rounds.
 
-use wardround_identity::{Digest, Membership, Name, Signed, Time};
+use wardround_identity::{Digest, Membership, Name, Role, Signed, Time};
 use wardround_protocol::{
     AbortReason, Charter, CharterMark, Charters, Consent, Event, Members, Refusal, RevisionStatus, Stage,
     Standing,
@@ -17,6 +17,7 @@ impl Study {
     /// Whether this member may know of the study. A site that a proposed revision adds may, so that it can approve that.
     pub fn admits(&self, member: &Membership) -> bool {
         self.charter.body.members.include(member)
+            || member.role == Role::Lead && self.lead() == Some(&member.name)
             || self.revisions.proposal.as_ref().is_some_and(|it| it.charter.body.members.include(member))
     }
 

@@ -68,6 +68,7 @@ impl Study {
     /// A closed round is sealed once its batches are stored.
     pub(crate) fn take_due_steps(&mut self, shared: &mut Shared) {
         self.revise_if_due(shared);
+        self.end_with_mandate(shared);
         if let Some(step) = self.round().and_then(Round::step_after_all_answers) {
             self.decide_in_round(self.rounds.last(), step, shared);
         }
@@ -81,6 +82,7 @@ impl Study {
     /// Carries out a leader's decision about the round of this number, which is under way or is the next.
     #[deny(clippy::wildcard_enum_match_arm)]
     pub(crate) fn decide(&mut self, number: u64, decision: Decision, shared: &mut Shared) -> Outcome {
+        self.end_with_mandate(shared);
         match self.round() {
             Some(round) if round.number() == number => self.decide_in_round(number, decision, shared),
             None if number == self.rounds.last() + 1 => match decision {

@@ -41,6 +41,7 @@ impl Study {
     pub(super) fn may_have_lost_teams(&self, roster: &Roster) -> bool {
         self.teams.exposed_since_loss.is_some()
             && self.charter.body.has_teams()
+            && self.charter.body.mandate().is_none()
             && !self.unexposed_sites_without_a_team(roster).is_empty()
     }
 
@@ -94,6 +95,9 @@ impl Study {
         let Some(rule) = self.charter.body.team_rule() else { return Ok(Vec::new()) };
         if self.teams().is_empty() && present.len() < self.settings().quorum as usize {
             return Err(Unfit::TooFew);
+        }
+        if let Some(mandated) = self.charter.body.mandated_teams() {
+            return Ok(mandated.iter().filter(|_| self.teams().is_empty()).cloned().collect());
         }
         let mut present = present.clone();
         if self.may_have_lost_teams(roster) {

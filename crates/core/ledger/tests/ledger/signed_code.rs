@@ -13,7 +13,7 @@ fn naming(code: Digest) -> Option<Box<TrainerTerms>> {
 }
 
 fn keep(rig: &mut Rig, code: Digest, nodes: &[u64]) -> Outcome {
-    rig.apply(Command::KeepCode { code, storing_nodes: boot_ids(nodes) })
+    rig.apply(Command::KeepCode { code, storing_nodes: boot_ids(nodes), lead: None })
 }
 
 #[test]

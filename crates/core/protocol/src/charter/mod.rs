@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use wardround_encoding::{EncodingError, NoisedEncoding};
-use wardround_identity::{Digest, Name, Signed, Statement, Time};
+use wardround_identity::{BadSignature, Digest, Membership, Name, PublicKey, Role, Signed, Statement, Time};
 use wardround_model::{
     Blur, Disclosure, Layout, MetricTerms, Optimizer, Schedule, SumTerms, TensorTerms, UpdateLimits,
     noised_encoding,
@@ -31,9 +31,9 @@ pub use self::revision::{Exposed, MAX_REVISIONS, Revision};
 pub use self::round_limits::RoundLimits;
 pub use self::shown_sites::{BadShownSites, MetricSlot};
 pub use self::trainer::TrainerTerms;
-use crate::{FirstModel, Hyperparameters, Members, ModelUse, Risk, Series};
+use crate::{Delegation, FirstModel, Hyperparameters, Members, ModelUse, Risk, Series};
 
-/// The terms of a study, signed by the offline root. The ledger, the sites and `audit verify` all enforce them.
+/// The terms of a study, signed by the offline root or by a lead within her mandate. The ledger, the sites and `audit verify` all enforce them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 // The traits are implemented in `encoding.rs`, around the derived functions.
 #[serde(remote = "Self", deny_unknown_fields)]
@@ -106,6 +106,8 @@ pub struct Charter {
     pub trainer: Option<Box<TrainerTerms>>,
     /// Set if this charter takes the place of an earlier one of its study.
     pub revision: Option<Box<Revision>>,
+    /// Set if a study lead signs this charter, in place of the root.
+    pub delegation: Option<Box<Delegation>>,
     /// The charter of an earlier release that these terms were read from. Ask [`Self::as_old`], which also checks that
     /// no term has been changed since.
     #[serde(skip)]
@@ -160,6 +162,11 @@ impl Charter {
     /// Names these very terms, which is what a hospital approves.
     pub fn terms_digest(&self) -> Digest {
         self.as_old().map_or_else(|| Digest::of_value("wardround study v3", self), OldCharter::digest)
+    }
+
+    /// Whether this operator or lead may give the charter to the cluster. A lead may give only her own.
+    pub fn may_be_given_by(&self, member: &Membership) -> bool {
+        member.role != Role::Lead || self.lead() == Some(&member.name)
     }
 
     pub fn accepts(&self, risk: Risk) -> bool {
@@ -258,5 +265,9 @@ impl Statement for Charter {
             Some(old) => old.signed_digest(),
             None => Digest::of_value(Self::DOMAIN, signed),
         }
+    }
+
+    fn signer(&self, root: &PublicKey) -> Result<PublicKey, BadSignature> {
+        self.delegation.as_ref().map_or(Ok(*root), |delegation| delegation.signer_of(self, root))
     }
 }

@@ -53,6 +53,7 @@ impl StudyFile {
             // The file has no keys for these.
             signed_at: _,
             revision: _,
+            delegation: _,
             read_from: _,
         } = signed;
         let has_other_least_training =
@@ -101,6 +102,10 @@ impl StudyFile {
     /// the model's header, and its charters look like those of 0.3.0, so only the signed hash tells them apart.
     pub fn as_read_for(mut self, signed: &Charter) -> Result<Self, StudyFileError> {
         self.is_from_before_local_from = signed.local_from.is_none();
+        if let Some(mandate) = signed.mandate() {
+            self.colluders.get_or_insert(signed.colluders);
+            return Ok(self.under(mandate));
+        }
         if !signed.is_v1() {
             return Ok(self);
         }

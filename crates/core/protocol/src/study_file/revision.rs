@@ -51,6 +51,7 @@ impl StudyFile {
             == Charter {
                 signed_at: old.signed_at,
                 revision: old.revision.clone(),
+                delegation: old.delegation.clone(),
                 read_from: old.read_from.clone(),
                 ..charter.clone()
             };

@@ -13,6 +13,7 @@ use wardround_protocol::{
 };
 
 use super::flaw::{Flaw, ensure};
+use super::leads::Leads;
 
 #[derive(Default)]
 pub(super) struct Authors {
@@ -33,6 +34,9 @@ pub(super) struct Authors {
     /// Every key that each site has had. A withdrawal can take effect after its key was replaced.
     site_keys: BTreeMap<Name, BTreeSet<PublicKey>>,
     digests: BTreeMap<Name, Digest>,
+    leads: Leads,
+    /// The study and the time of the last `mandate_ended` line, which aborts that study's round without an order.
+    mandate_ended: Option<(Name, Time)>,
 }
 
 struct Open {
@@ -57,6 +61,7 @@ impl Authors {
         if let Some(Authorship::Order { operator, order }) = authorship {
             self.take_order(operator, order, line.at, root_key)?;
         }
+        self.leads.check(line)?;
         self.open.take_if(|open| open.at != line.at);
         let just_revoked_by = self.just_revoked_by.take();
         let unordered = match &line.event {
@@ -94,7 +99,10 @@ impl Authors {
         root_key: &PublicKey,
     ) -> Result<(), Flaw> {
         let Membership { name, role, key, not_after, .. } = &operator.body;
-        let may_act = *role == Role::Operator && at <= *not_after && !self.revoked_operators.contains(name);
+        // `Leads` checks what a lead may order.
+        let has_role =
+            *role == Role::Lead || *role == Role::Operator && !self.revoked_operators.contains(name);
+        let may_act = has_role && at <= *not_after;
         let is_signed = operator.verify(root_key).is_ok() && order.verify(key).is_ok();
         ensure(may_act && is_signed, Flaw::UnsignedAct(name.to_string()))?;
         let Order { origin, id, act } = order.body.clone();
@@ -255,13 +263,18 @@ impl Authors {
                 by,
                 matches!(&steering, Some((who, Steering::Restore(signed))) if who == by && signed.signature == *signature),
             ),
+            Event::MandateEnded { .. } => {
+                self.mandate_ended = Some((study.clone(), at));
+                return None;
+            }
             Event::Aborted { round, reason: AbortReason::Operator } => {
                 let aborts = |act: &Steering| {
                     matches!(act, Steering::Stop | Steering::Restore(_))
                         || *act == Steering::AbortRound { round: *round }
                 };
-                let is_ordered =
-                    self.rounds_ended_at == Some(at) || steering.is_some_and(|(_, act)| aborts(&act));
+                let is_ordered = self.rounds_ended_at == Some(at)
+                    || self.mandate_ended == Some((study.clone(), at))
+                    || steering.is_some_and(|(_, act)| aborts(&act));
                 return (!is_ordered).then(|| "an operator".into());
             }
             Event::Aborted { .. }

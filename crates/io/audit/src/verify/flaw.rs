@@ -23,6 +23,12 @@ pub enum Flaw {
     Unfinished,
     #[error("this is not a line that this release can read: {0}")]
     Unreadable(String),
+    #[error(transparent)]
+    BeyondMandate(#[from] wardround_protocol::BeyondMandate),
+    #[error("a study of the lead {0} goes on although she has been revoked")]
+    RevokedLead(Name),
+    #[error("the study has no mandate, or that has not ended")]
+    MandateGoesOn,
     #[error("the line is not spelled as the coordinator writes it, so it was edited or reformatted")]
     NotCanonical,
     #[error(

@@ -9,6 +9,7 @@ mod evidence;
 mod flaw;
 mod history;
 mod inquests;
+mod leads;
 mod revisions;
 mod roster;
 mod round;

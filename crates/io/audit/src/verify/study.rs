@@ -9,8 +9,8 @@ use wardround_model::Vote;
 use wardround_plan::RepeatCause;
 use wardround_protocol::numbering::{step_of, version_after_restore};
 use wardround_protocol::{
-    AbortReason, Charter, Consent, Conviction, Event, Line, Patience, PrivacySpent, Restoration,
-    RestoreWaiver, Retention, Settings, Upload,
+    AbortReason, Charter, Consent, Conviction, Event, Line, Mandate, MandateEnd, Patience, PrivacySpent,
+    Restoration, RestoreWaiver, Retention, Settings, Upload,
 };
 
 use super::eras::Eras;
@@ -164,6 +164,7 @@ impl Study {
             }
             Event::Invited { round, base_version, quorum, sites, training } => {
                 self.training.invite(round, training)?;
+                self.charter.mandate().map_or(Ok(()), |mandate| mandate.check_in_force(line.at))?;
                 self.awaits_vote = None;
                 self.invite(round, base_version, quorum, sites.clone(), line.seq, roster)?;
                 self.teams.check_whole(&sites, quorum, &self.charter)?;
@@ -297,6 +298,11 @@ impl Study {
                 self.between_rounds(version)?;
                 self.quorum = None;
                 self.inquests = Inquests::default();
+            }
+            Event::MandateEnded { cause } => {
+                // A site's export withholds the revocations of staff.
+                let has_ended = |it: &Mandate| cause == MandateEnd::Revoked || it.expires_at <= line.at;
+                ensure(self.charter.mandate().is_some_and(has_ended), Flaw::MandateGoesOn)?
             }
             // These change neither who may be counted nor who was.
             Event::Paused { .. }

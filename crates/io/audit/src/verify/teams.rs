@@ -25,6 +25,12 @@ impl TeamRecord {
         self.teams = self.teams.with(new);
         rule.check(&self.teams).map_err(|unfit| Flaw::UnsoundTeams(unfit.to_string()))?;
         let inherited = std::mem::take(&mut self.inherited);
+        if let Some(mandated) = charter.mandated_teams() {
+            return ensure(
+                self.teams == mandated,
+                Flaw::UnsoundTeams("they are not those of the lead's mandate".into()),
+            );
+        }
         let keeps = |earlier: &Teams| {
             rule.revise(earlier, &self.teams).is_ok_and(|mended| mended.exposed.is_empty())
                 && earlier.sites().all(|site| self.teams.team_of(site).is_some())

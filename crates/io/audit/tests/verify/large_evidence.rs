@@ -65,7 +65,8 @@ fn the_longest_evidence_is_logged_stored_exported_and_verified() {
         export.extend(page);
     }
     wardround_audit::verify(&export[..], &root().public(), &Default::default()).unwrap();
-    let shown = SiteView { site: name("b"), studies: [(name("s"), members)].into() }.of(&export).unwrap();
+    let shown =
+        SiteView { site: Some(name("b")), studies: [(name("s"), members)].into() }.of(&export).unwrap();
     let line = shown.split(|&byte| byte == b'\n').max_by_key(|line| line.len()).unwrap();
     assert!((2 * Conviction::MAX_EVIDENCE_BYTES..Line::MAX_BYTES).contains(&line.len()));
     assert!(matches!(Logged::line(line).unwrap().event, Event::Convicted { .. }));

@@ -156,7 +156,7 @@ fn a_member_and_an_outsider_both_verify_their_exports_across_the_migration() {
     for old in in_both_formats(exempted_after(DEADLINE_MS).save(2, 1, "a b c e")) {
         let story = going_on(&old, &[], 2, "a b c");
         for (studies, saved) in [(vec![(name("sepsis"), Members::default())], 2), (vec![], 0)] {
-            let view = SiteView { site: name("b"), studies: studies.into_iter().collect() };
+            let view = SiteView { site: Some(name("b")), studies: studies.into_iter().collect() };
             let (export, mut evidence) = (view.of(&text(&story.lines())).unwrap(), Evidence::default());
             evidence.allow_withheld_lines();
             assert_eq!(verify(&export[..], &story.root.public(), &evidence).unwrap().tally.saved, saved);

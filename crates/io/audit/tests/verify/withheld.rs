@@ -35,7 +35,7 @@ fn an_outsider_checks_the_same_tree_and_reads_nothing_of_the_study() {
 
 fn view(studies: &[&str]) -> SiteView {
     SiteView {
-        site: name("a"),
+        site: Some(name("a")),
         studies: studies.iter().map(|study| (name(study), Members::default())).collect(),
     }
 }

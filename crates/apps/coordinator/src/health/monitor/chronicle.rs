@@ -141,6 +141,7 @@ fn tell(Line { seq, at, study: name, event, .. }: Line, began: &mut BTreeMap<Nam
         | Event::KeptOnNodes { .. }
         | Event::TeamsFormed { .. }
         | Event::TeamsOrdered { .. }
+        | Event::MandateEnded { .. }
         | Event::Alliance(_) => {}
     }
 }

@@ -36,8 +36,11 @@ impl Monitor {
     pub fn status_for(&self, member: &Membership, study: Option<Digest>) -> Status {
         let mut status = self.status(study);
         if !matches!(member.role, Role::Operator | Role::Auditor) {
-            (status.retry_wait, status.coverage) = (None, None);
-            (status.backup, status.revoked_in_kits) = (None, Vec::new());
+            (status.retry_wait, status.backup, status.revoked_in_kits) = (None, None, Vec::new());
+        }
+        // A lead asks only about her own studies, and must see which of their sites fail.
+        if !matches!(member.role, Role::Operator | Role::Auditor | Role::Lead) {
+            status.coverage = None;
             status.aborts.iter_mut().for_each(|aborts| aborts.failing.clear());
             if let Some(wait) = &mut status.cap_wait {
                 (wait.heaviest, wait.needed_cap) = (None, None);

@@ -2,6 +2,7 @@
 
 mod admit;
 mod admitter;
+mod mandate;
 mod renew;
 mod site_list;
 
@@ -38,7 +39,7 @@ pub enum Command {
         #[arg(long, default_value = "100ms", value_parser = round_trip, value_name = "TIME")]
         round_trip: RoundTrip,
     },
-    /// Make a whole kit for a node, an operator, an auditor or a reader
+    /// Make a whole kit for a node, an operator, an auditor, a reader or a study lead
     Issue {
         #[arg(value_enum)]
         role: Staff,
@@ -52,6 +53,17 @@ pub enum Command {
         grant: Grant,
         /// A new folder for the kit
         #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+    },
+    /// Sign the limits within which a study lead may start studies without the root
+    Mandate {
+        /// The mandate.toml
+        file: PathBuf,
+        /// The folder made by `wardround alliance create`
+        #[arg(long, value_name = "DIR")]
+        root: PathBuf,
+        /// The signed mandate; it holds no secret
+        #[arg(long, value_name = "FILE")]
         out: PathBuf,
     },
     /// Answer a hospital's enrolment request, or a folder of them
@@ -88,6 +100,8 @@ pub enum Staff {
     Auditor,
     /// Reads saved models
     Reader,
+    /// Starts and steers studies of her own, within a mandate
+    Lead,
 }
 
 #[derive(clap::Args)]
@@ -130,6 +144,7 @@ pub fn run(command: Command, output: Output) -> Result<()> {
         Command::RotateKey { root, nodes, checkpoint, out } => {
             rotate_key(&root, nodes, &checkpoint, &out, output)
         }
+        Command::Mandate { file, root, out } => mandate::sign(&file, &root, &out, output),
         Command::Admit(args) => admit::run(args, output),
         Command::Renew(args) => renew::run(args, output),
     }
@@ -192,6 +207,7 @@ fn issue(role: Staff, name: Name, url: Option<String>, grant: &Grant) -> Result<
         Staff::Operator => root.kit(name, Role::Operator, &terms),
         Staff::Auditor => root.kit(name, Role::Auditor, &terms),
         Staff::Reader => root.kit(name, Role::Reader, &terms),
+        Staff::Lead => root.kit(name, Role::Lead, &terms),
         Staff::Node => {
             ensure!(grant.via.is_none(), "nodes must reach each other directly; leave out --via");
             let ids: Vec<u64> = root.nodes.iter().map(|node| node.id).collect();

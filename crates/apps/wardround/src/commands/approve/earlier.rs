@@ -60,7 +60,9 @@ impl Earlier {
         let is_used_up = |study: &Name| {
             let is_over = |(charter, status): &(Charter, Status)| {
                 let has_all = status.version >= status.rounds && status.rounds >= charter.max_rounds;
+                // An agent takes the end of an approval for a withdrawal, and would not follow a lead's revision.
                 charter.name == *study
+                    && charter.lead().is_none()
                     && status.finished
                     && has_all
                     && status.revision.as_ref().is_none_or(|it| it.in_force)

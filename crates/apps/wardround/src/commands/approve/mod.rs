@@ -2,44 +2,49 @@
 
 mod code;
 mod earlier;
+mod mandate;
 mod pending;
 
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use wardround_identity::{Approvals, Digest, Kit, Name, Role, Signed};
+use wardround_identity::{Approvals, Digest, Kit, Name, NoApproval, Role, Signed, Time};
 use wardround_program::files;
 use wardround_program::output::Output;
 use wardround_protocol::{Charter, runs_of};
 use wardround_site::approved_code::ApprovedCode;
+use wardround_site::mandates::{self, LeadFile, Record};
 use wardround_site::policy::Policy;
 use wardround_site::studies::erase_secrets_of_left_studies;
 
 use self::code::Review;
 use self::earlier::Earlier;
 use crate::commands::budget::ChargeArgs;
-use crate::{charter_file, plain_words};
+use crate::{charter_file, mandate_file, plain_words};
 
 #[derive(clap::Args)]
 #[command(
     after_help = "It asks no questions: running it is the hospital's consent. Read the terms first with --show."
 )]
 pub struct Args {
-    /// The study's signed terms, as the alliance sent them
-    #[arg(required_unless_present_any = ["withdraw", "pending", "study"])]
+    /// The study's signed terms or a lead's mandate, as the alliance sent them
+    #[arg(required_unless_present_any = ["withdraw", "pending", "fetched"])]
     charter: Option<PathBuf>,
     /// The folder with this site's credentials
     #[arg(long, env = "WARDROUND_KIT", value_name = "DIR")]
     kit: PathBuf,
     /// List the charters and revisions that the cluster has, and that this hospital has not approved
-    #[arg(long, conflicts_with_all = ["charter", "study", "show", "withdraw"])]
+    #[arg(long, conflicts_with_all = ["charter", "fetched", "show", "withdraw"])]
     pending: bool,
     /// Fetch this study's charter or revision from the cluster, in place of reading a file
-    #[arg(long, value_name = "NAME", requires = "digest", conflicts_with_all = ["charter", "withdraw"])]
+    #[arg(long, value_name = "NAME", group = "fetched", requires = "digest", conflicts_with_all = ["charter", "withdraw"])]
     study: Option<Name>,
-    /// The digest of that charter, which the alliance has announced
-    #[arg(long, requires = "study")]
+    /// Fetch this lead's mandate from the cluster, which has it once she has started a study
+    #[arg(long, value_name = "LEAD", group = "fetched", requires = "digest", conflicts_with_all = ["charter", "withdraw"])]
+    mandate: Option<Name>,
+    /// The digest of that charter or mandate, which the alliance has announced
+    #[arg(long, requires = "fetched")]
     digest: Option<Digest>,
     /// Only show the terms and any code, and approve nothing
     #[arg(long)]
@@ -47,7 +52,7 @@ pub struct Args {
     /// Also write the code's files into this new folder, to read them with other tools
     #[arg(long, value_name = "DIR", requires = "show")]
     unpack: Option<PathBuf>,
-    /// Withdraw the approval of this study, or of every run of this series. A running agent stops at once
+    /// Withdraw the approval of this study, of every run of this series, or of this lead and all her studies. A running agent stops at once
     #[arg(long, value_name = "STUDY", conflicts_with_all = ["charter", "show"])]
     withdraw: Option<Name>,
     #[command(flatten)]
@@ -55,7 +60,18 @@ pub struct Args {
 }
 
 pub async fn run(
-    Args { charter, kit: kit_dir, pending, study, digest, show, unpack, withdraw: withdrawn, budget }: Args,
+    Args {
+        charter,
+        kit: kit_dir,
+        pending,
+        study,
+        mandate: lead,
+        digest,
+        show,
+        unpack,
+        withdraw: withdrawn,
+        budget,
+    }: Args,
     output: Output,
 ) -> Result<()> {
     let approvals = Approvals::in_kit(&kit_dir);
@@ -63,9 +79,17 @@ pub async fn run(
         return pending::list(&kit_dir, output).await;
     }
     if let Some(study) = withdrawn {
-        return withdraw(&approvals, &study, output).inspect(|()| tidy(&kit_dir));
+        return withdraw(&kit_dir, &study, output).inspect(|()| tidy(&kit_dir));
     }
     let kit = Kit::load(&kit_dir)?;
+    let mandate = match (lead.zip(digest), charter.as_deref().filter(|path| mandate_file::is_one(path))) {
+        (Some((lead, digest)), _) => Some(pending::fetch_mandate(&kit, &lead, digest).await?),
+        (None, path) => path.map(|path| mandate_file::read_signed(path, &kit.root)).transpose()?,
+    };
+    if let Some(mandate) = mandate {
+        ensure!(unpack.is_none(), "a mandate has no code; leave out --unpack");
+        return mandate::run(&mandate.body, &kit, &kit_dir, show, &budget, output);
+    }
     let is_fetched = study.is_some();
     let (signed, code) = match study.zip(digest) {
         Some((study, digest)) => pending::fetch(&kit, &study, digest).await?,
@@ -84,7 +108,10 @@ pub async fn run(
     });
     let approved_before = Vec::from_iter(approved_before.map(|run| run.name.clone()));
     let policy = Policy::in_kit(&kit_dir)?;
-    let verdict = policy.check(charter, &kit.name());
+    let verdict = policy.check(charter, &kit.name()).map_err(anyhow::Error::from).and_then(|()| {
+        let Some(lead) = charter.lead().filter(|_| kit.role() == Role::Site) else { return Ok(()) };
+        Record::read(&kit_dir, lead)?.claims_with(charter, Time::now()).map(drop)
+    });
     let review = code.as_ref().map(|code| Review::new(&kit_dir, charter, code));
     unpack.map(|folder| code::unpack(code.as_ref(), &folder)).transpose()?;
     let outcome = if show {
@@ -119,10 +146,13 @@ pub async fn run(
             Earlier::default()
         };
         earlier.check_can_start(charter)?;
+        let mut lead_file = charter.lead().map(|lead| LeadFile::lock(&kit_dir, lead)).transpose()?;
+        let budget = budget.or_data_set(lead_file.as_ref().and_then(|it| it.record.data_set.clone()));
         let charged = budget.charge(&kit_dir, &runs)?;
         let kept = code.as_ref().map(|code| ApprovedCode::in_kit(&kit_dir).keep(&runs, code)).transpose()?;
+        lead_file.iter_mut().try_for_each(|file| file.take(charter, true))?;
         let mut outcome = approve(&approvals, &runs)? + &charged;
-        drop(kept);
+        drop((kept, lead_file));
         let ended = if is_fetched { earlier.end_used_up_approvals(&kit_dir, &runs)? } else { Vec::new() };
         if !ended.is_empty() {
             outcome += &format!(
@@ -160,8 +190,15 @@ fn tidy(kit: &Path) {
 }
 
 /// It needs nothing else of the kit, so that no damage there keeps a hospital in a study.
-fn withdraw(approvals: &Approvals, name: &Name, output: Output) -> Result<()> {
-    let (withdrawn, others) = (approvals.withdraw(name)?, approvals.studies()?);
+fn withdraw(kit: &Path, name: &Name, output: Output) -> Result<()> {
+    let approvals = Approvals::in_kit(kit);
+    let (of_a_lead, own) = (mandates::withdraw(kit, name), approvals.withdraw(name));
+    let withdrawn = match (of_a_lead?, own) {
+        (of_a_lead, Ok(own)) => [of_a_lead, own].concat(),
+        (of_a_lead, Err(NoApproval::NotThisStudy { .. })) if !of_a_lead.is_empty() => of_a_lead,
+        (_, Err(error)) => return Err(error.into()),
+    };
+    let others = approvals.studies()?;
     let mut text = format!(
         "Withdrew the approval of {}. A running agent stops, but an upload that was already accepted may still count.",
         list(&withdrawn)
@@ -216,6 +253,7 @@ fn list(studies: &[Name]) -> String {
 
 fn read_charter(path: &Path, kit: &Kit) -> Result<Signed<Charter>> {
     let signed: Signed<Charter> = files::read_json(path, "a charter from `wardround study sign`")?;
+    signed.body.mandate().map_or(Ok(()), |mandate| mandate.check(&signed.body))?;
     signed.verify(&kit.root).is_ok().then_some(signed).with_context(|| {
         format!(
             "{} was not signed by this alliance's root, or was changed since; do not use it",

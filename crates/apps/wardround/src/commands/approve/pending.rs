@@ -8,7 +8,9 @@ use wardround_client::Client;
 use wardround_identity::{Approvals, Digest, Kit, Name, Signed};
 use wardround_program::output::Output;
 use wardround_protocol::code::Code;
-use wardround_protocol::{Charter, Charters};
+use wardround_protocol::{Charter, Charters, Mandate};
+
+use wardround_site::mandates::Record;
 
 use crate::plain_words::code::quote;
 
@@ -27,7 +29,17 @@ pub async fn list(kit_dir: &Path, output: Output) -> Result<()> {
                 (&charter.name, charter.terms_digest(), charter.revision_number());
             let what =
                 if revision == 0 { study.to_string() } else { format!("Revision {revision} of {study}") };
-            pending.push(json!({ "study": study, "digest": digest, "revision": revision }));
+            let mut entry = json!({ "study": study, "digest": digest, "revision": revision });
+            if let Some(mandate) = charter.mandate() {
+                let (lead, digest) = (&mandate.lead, mandate.digest());
+                let is_approved = Record::read(kit_dir, lead)?.mandate.as_ref() == Some(mandate);
+                entry["mandate"] = json!({ "lead": lead, "digest": digest, "approved": is_approved });
+                let line = format!(
+                    "The mandate of {lead}: read it with `wardround approve --mandate {lead} --digest {digest} --show`, and approve it without --show."
+                );
+                lines.extend(Some(line).filter(|line| !is_approved && !lines.contains(line)));
+            }
+            pending.push(entry);
             lines.push(format!(
                 "{what}: read it with `wardround approve --study {study} --digest {digest} --show`, and approve it without --show."
             ));
@@ -58,6 +70,16 @@ pub async fn fetch(kit: &Kit, study: &Name, digest: Digest) -> Result<(Signed<Ch
         signed,
         Some(Code::read_signed(archive, code).context("the signed code cannot be used; tell the alliance")?),
     ))
+}
+
+/// The lead's mandate that has this digest, out of one of her charters.
+pub async fn fetch_mandate(kit: &Kit, lead: &Name, digest: Digest) -> Result<Signed<Mandate>> {
+    let all = ask(kit).await?.into_iter().flat_map(|it| it.history.into_iter().chain(it.proposed));
+    let mut mandates = all.filter_map(|it| Some(it.body.delegation?.mandate));
+    let is_it = |it: &Mandate| it.lead == *lead && it.digest() == digest;
+    mandates.find(|it| it.verify(&kit.root).is_ok_and(is_it)).with_context(|| {
+        format!("the cluster has no mandate of {lead} with that digest for this hospital; ask the alliance for its file")
+    })
 }
 
 async fn ask(kit: &Kit) -> Result<Vec<Charters>> {

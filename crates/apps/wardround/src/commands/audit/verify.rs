@@ -79,7 +79,7 @@ pub fn run(Args { file, kit, root, against, waive_retired_keys }: Args, output: 
 /// What a kit knows about the log: the newest cluster key, and whether lines may be withheld from its holder.
 pub fn evidence_in(kit: &Kit) -> Evidence {
     let mut evidence = Evidence::since_epoch(kit.epoch());
-    if kit.role() == Role::Site {
+    if matches!(kit.role(), Role::Site | Role::Lead) {
         evidence.allow_withheld_lines();
     }
     evidence

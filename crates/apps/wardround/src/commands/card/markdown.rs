@@ -156,12 +156,15 @@ fn risks(card: &Card) -> String {
 }
 
 fn terms(card: &Card) -> String {
-    let rows = lines(&card.terms, |Terms { revision, digest, since, .. }| {
-        format!("| {} | {since} | `{digest}` |", terms_name(*revision))
+    let rows = lines(&card.terms, |Terms { revision, digest, since, lead, mandate, .. }| {
+        let signer = lead.zip(*mandate).map_or("The root".into(), |(lead, mandate)| {
+            format!("The lead `{lead}`, under the root's mandate `{mandate}`")
+        });
+        format!("| {} | {since} | `{digest}` | {signer} |", terms_name(*revision))
     });
     let in_force = lines(card.terms.last(), |it| verbatim(&describe(&it.charter.body)));
     format!(
-        "| Terms | In force from | Digest |\n|---|---|---|\n{rows}\n\n\
+        "| Terms | In force from | Digest | Signed by |\n|---|---|---|---|\n{rows}\n\n\
          The last of these was in force for this version, and `--json` has them all.\n\n{in_force}"
     )
 }

@@ -24,7 +24,7 @@ const JSON_START: &str = r#"{"model_card":"#;
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "It needs the kit of a site, an operator or an auditor, and writes nothing if the log does not verify."
+    after_help = "It needs the kit of a site, an operator, an auditor or the study's lead, and writes nothing if the log does not verify."
 )]
 pub struct Args {
     #[command(flatten)]

@@ -8,7 +8,7 @@ use serde::Serialize;
 use wardround_audit::Report;
 use wardround_identity::{Digest, Name, PublicKey, Signed, Time};
 use wardround_protocol::privacy::Unit;
-use wardround_protocol::{Charter, Checkpoint};
+use wardround_protocol::{Charter, Checkpoint, Mandate};
 
 use super::history::{EarlierVersion, Evaluation, History, Origin, Version};
 
@@ -73,6 +73,9 @@ pub struct Terms<'a> {
     pub revision: usize,
     pub digest: Digest,
     pub since: Time,
+    /// The lead who signed them and the digest of her mandate, unless the root signed them.
+    pub lead: Option<&'a Name>,
+    pub mandate: Option<Digest>,
     pub charter: &'a Signed<Charter>,
 }
 
@@ -128,6 +131,8 @@ impl<'a> Card<'a> {
                 revision,
                 digest: charter.body.terms_digest(),
                 since: *since,
+                lead: charter.body.lead(),
+                mandate: charter.body.mandate().map(Mandate::digest),
                 charter,
             })),
             log: Log { root, checkpoint: report.checkpoint, until: report.until, withheld: report.withheld },
@@ -189,7 +194,7 @@ fn cannot_show(history: &History, report: &Report) -> Vec<String> {
         limits.push("The local tensors, which each hospital keeps. The figures depend on them, and the hash does not cover them.".into());
     }
     if report.withheld > 0 {
-        limits.push(format!("What the {} line(s) say that are withheld from this site.", report.withheld));
+        limits.push(format!("What the {} line(s) say that are withheld from this kit.", report.withheld));
     }
     if history.was_restored {
         limits.push(

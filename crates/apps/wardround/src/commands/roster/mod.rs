@@ -93,6 +93,7 @@ async fn revoke(session: &Session, name: Name, staff: Option<Staff>, output: Out
         Some(Staff::Operator) => Role::Operator,
         Some(Staff::Auditor) => Role::Auditor,
         Some(Staff::Reader) => Role::Reader,
+        Some(Staff::Lead) => Role::Lead,
         Some(Staff::Node) => {
             Role::Node { id: name.as_str().parse().context("give the node's id, which is a number")? }
         }
@@ -108,7 +109,10 @@ async fn revoke(session: &Session, name: Name, staff: Option<Staff>, output: Out
         }
         role => {
             session.operate(Operation::RevokeStaff { role, name: name.clone() }).await?;
-            format!("Revoked the {role} {name}. The cluster has no list of {role}s, so check the spelling.")
+            let ended = if role == Role::Lead { " Her mandates and her studies have ended." } else { "" };
+            format!(
+                "Revoked the {role} {name}.{ended} The cluster has no list of {role}s, so check the spelling."
+            )
         }
     };
     output.print(json!({ "revoked": name, "role": role }), text)

@@ -9,7 +9,7 @@ use wardround_ledger::Rejection;
 use wardround_plan::ClipNorm;
 use wardround_program::files;
 use wardround_program::output::Output;
-use wardround_protocol::code::Code;
+use wardround_protocol::code::Selected;
 use wardround_protocol::{
     Charter, Definition, Restoration, RestoreWaiver, RevisionOptions, StudyFile, TrainerTable,
 };
@@ -123,12 +123,8 @@ fn sign_and_write(
     charter: Charter,
     out: &Path,
 ) -> Result<(Signed<Charter>, String)> {
-    let selected = file.trainer.as_ref().map(TrainerTable::read).transpose()?;
+    let selected = read_code(file, &charter)?;
     let code = selected.as_ref().map(|it| &it.code);
-    ensure!(
-        code.map(Code::digest) == charter.code(),
-        "the code changed while it was being signed; sign it again"
-    );
     let charter = root.sign(charter);
     keep_earlier_charter(out, &charter.body)?;
     charter_file::write(out, &charter, code)?;
@@ -141,6 +137,16 @@ fn sign_and_write(
     }
     privacy::warn_if_unsuitable(&charter.body);
     Ok((charter, selected.map(|it| plain_words::code::describe_selection(&it) + "\n").unwrap_or_default()))
+}
+
+/// The files of the code that this file's charter names.
+pub fn read_code(file: &StudyFile, charter: &Charter) -> Result<Option<Selected>> {
+    let selected = file.trainer.as_ref().map(TrainerTable::read).transpose()?;
+    ensure!(
+        selected.as_ref().map(|it| it.code.digest()) == charter.code(),
+        "the code changed while it was being signed; sign it again"
+    );
+    Ok(selected)
 }
 
 fn define(study: &Path, args: RevisionArgs, root: &Root) -> Result<(StudyFile, Definition)> {

@@ -162,7 +162,7 @@ impl History {
         let (choice, cap) = (self.rng.random_range(0..4), self.rng.random_range(300..20_000));
         let code = wardround_identity::Digest::of(&u32::to_le_bytes(cap));
         if choice == 1 {
-            self.rig.apply(Command::KeepCode { code, storing_nodes: boot_ids(&[0, 1]) });
+            self.rig.apply(Command::KeepCode { code, storing_nodes: boot_ids(&[0, 1]), lead: None });
         }
         self.revise_with(|charter, revision| match choice {
             0 => charter.max_weight = cap,

@@ -68,6 +68,7 @@ impl OldCharter {
             data: None,
             trainer: None,
             revision: None,
+            delegation: None,
             read_from: Some(Arc::new(self.clone())),
         }
     }
