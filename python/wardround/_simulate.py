@@ -8,7 +8,6 @@ import os
 import shutil
 import subprocess
 import sys
-import sysconfig
 import tempfile
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -19,6 +18,7 @@ import numpy as np
 
 from ._file import load_model, load_sums, save_model
 from ._link import has_agent
+from ._program import MISSING, find_program
 from ._roles import is_network
 from ._sums import Pooled
 from ._tensors import Weights
@@ -129,11 +129,9 @@ def _save_first_model(weights: Mapping[str, Any], path: Path) -> None:
 
 
 def _program() -> str:
-    """A notebook's kernel often runs without its own environment on the PATH, so that is searched first."""
-    path = os.pathsep.join([sysconfig.get_path("scripts"), os.environ.get("PATH", os.defpath)])
-    program = shutil.which(os.environ.get("WARDROUND", "wardround"), path=path)
+    program = find_program()
     if program is None:
-        raise SimulationError("there is no `wardround` command; install the wheel, or set WARDROUND to it")
+        raise SimulationError(MISSING)
     return program
 
 

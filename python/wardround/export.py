@@ -40,6 +40,11 @@ def to_csv(history: History, path: str | os.PathLike[str]) -> None:
         file.write(text.getvalue().encode())
 
 
+def to_table(history: History) -> list[dict[str, Any]]:
+    """Flat rows for `pandas.DataFrame`. A row's `version` is the one that its figures are about."""
+    return [{"version": _evaluated_version(row)} | _figures(row) for row in history]
+
+
 def to_tensorboard(history: History, folder: str | os.PathLike[str]) -> None:
     """A scalar for each number. Needs the package `tensorboard`."""
     writer = _optional("tensorboard.summary", "tensorboard").Writer(os.fspath(folder))
@@ -112,14 +117,20 @@ def _cells(value: Any, name: str = "") -> Iterator[tuple[str, Any]]:
 
 def _points(history: History) -> Iterator[tuple[str, float, int]]:
     for row in history:
-        step = row["scored_version"] if row["version"] is None else row["version"] - 1
-        # The number jumps after a restore from a backup.
-        if "evaluated_version" in (row.get("provenance") or {}):
-            step = row["provenance"]["evaluated_version"]
-        for name, value in _columns(row).items():
-            is_about_figures = re.match(r"(by_site/[^/]+/)?provenance/", name)
-            if name not in ("study", "version", "scored_version") and not is_about_figures:
-                yield name, float(value), step
+        for name, value in _figures(row).items():
+            yield name, float(value), _evaluated_version(row)
+
+
+def _figures(row: Mapping[str, Any]) -> dict[str, Any]:
+    others = r"(study|version|scored_version)$|(by_site/[^/]+/)?provenance/"
+    return {name: value for name, value in _columns(row).items() if not re.match(others, name)}
+
+
+def _evaluated_version(row: Mapping[str, Any]) -> int:
+    # The number jumps after a restore from a backup.
+    if "evaluated_version" in (row.get("provenance") or {}):
+        return int(row["provenance"]["evaluated_version"])
+    return int(row["scored_version"] if row["version"] is None else row["version"] - 1)
 
 
 def _optional(module: str, package: str) -> Any:
