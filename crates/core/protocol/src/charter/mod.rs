@@ -4,6 +4,7 @@
 
 mod best;
 mod encoding;
+pub(crate) mod mandate;
 mod old;
 mod revision;
 mod round_limits;
@@ -26,12 +27,13 @@ use wardround_plan::{ClipNorm, Terms};
 use wardround_privacy::{BadPrivacy, Privacy};
 
 pub use self::best::{BadBest, Best, BestRule, Mode, Patience};
+use self::mandate::Delegation;
 pub use self::old::{CharterV1, CharterV2, OldCharter};
 pub use self::revision::{Exposed, MAX_REVISIONS, Revision};
 pub use self::round_limits::RoundLimits;
 pub use self::shown_sites::{BadShownSites, MetricSlot};
 pub use self::trainer::TrainerTerms;
-use crate::{Delegation, FirstModel, Hyperparameters, Members, ModelUse, Risk, Series};
+use crate::{FirstModel, Hyperparameters, Members, ModelUse, Risk, Series};
 
 /// The terms of a study, signed by the offline root or by a lead within her mandate. The ledger, the sites and `audit verify` all enforce them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
