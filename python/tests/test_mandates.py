@@ -1,4 +1,4 @@
-"""A lead starts studies of her own, within a mandate that the root has signed and each hospital has approved."""
+"""A lead starts studies of her own, within a mandate that the root has signed and hospitals have approved."""
 
 import json
 import time
