@@ -4,7 +4,7 @@ CARGO_TARGET_DIR ?= $(CURDIR)/target
 # Python code runs straight from the checkout.
 export PYTHONPATH := $(CURDIR)/python
 
-.PHONY: bench bench-flare demo test quick lint lint-structure lint-rust lint-python doc built tools suites rust-tests rust-s3 rust-docs python-tests pure-tests four-seeds wheel planted-bugs safeguards searches fuzz arm-test samples services-test
+.PHONY: bench bench-flare demo test quick lint lint-structure lint-rust lint-python doc built tools suites rust-tests rust-s3 rust-docs python-tests pure-tests four-seeds wheel planted-bugs safeguards searches fuzz arm-test samples services-test container-test
 
 # `DEMO=--stay` keeps the dashboard up after the study.
 demo: .venv-demo/ready
@@ -118,6 +118,11 @@ samples: .venv/ready
 # Starts the service files under a real systemd, in namespaces of its own. It needs root.
 services-test: built .venv/ready
 	WARDROUND=$(CARGO_TARGET_DIR)/debug/wardround .venv/bin/pytest --exitfirst python/tests/under_systemd.py
+
+# Follows deploy/README.md under a real container engine.
+container-test: .venv/ready
+	OWNER=$$(id -u) docker compose --file deploy/compose.yaml build cli
+	$(call pytest,python/tests/in_containers.py)
 
 # First by deterministic simulation and model checking, as `test` does too, and then with real processes, which takes some minutes.
 planted-bugs:

@@ -140,6 +140,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Trying a trainer in one command, in a notebook and under a debugger](trying-a-trainer.md)
 - [Running Flower's and NVIDIA FLARE's clients unchanged](other-frameworks.md)
 - [A wheel for older Linux](wheel.md)
+- [Containers](containers.md)
 
 ## Running a study
 
