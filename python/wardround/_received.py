@@ -11,11 +11,12 @@ from __future__ import annotations
 
 import contextlib
 import functools
+import itertools
 import json
 import mmap
 import os
 import weakref
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from typing import IO, Any
 
 import numpy as np
@@ -102,13 +103,18 @@ class Received:
             group(local, lambda _: None),
             group(sizes.keys() - frozen - local, files.take),
         )
-        self._group_of = {name: next(it for it in self._groups if name in it.places) for name in sizes}
-        for name, place in self._group_of.items():
+        self._group_of = dict.fromkeys(sizes, self.frozen) | {
+            name: it for it in self._groups[1:] for name in it.places
+        }
+        self._order: list[str] = []
+        for place, names in itertools.groupby(sizes, self._group_of.__getitem__):
             if place is not kept:
-                place.receive(name, lend)
+                place.receive(names, lend)
 
     def model(self) -> Model:
-        return from_header(self._header, lambda name: self._group_of[name].bytes_of(name), self)
+        model = from_header(self._header, lambda name: self._group_of[name].bytes_of(name), self)
+        self._order = list(model.tensors)
+        return model
 
     def pieces(self, *, without_frozen: bool) -> Iterator[NDArray[np.uint8]]:
         """The file again, for another rank."""
@@ -148,7 +154,7 @@ class Received:
             self._rewrites.note_given(name, array)
             return array
 
-        weights = {name: copied(name, array) for name, array in self.model().tensors.items()}
+        weights = {name: copied(name, self._tensor(name)) for name in self._order or self.model().tensors}
         self.release()
         run_in_threads(jobs)
         return weights
@@ -184,8 +190,17 @@ class Group:
             mmap.mmap(self._file.fileno(), end, access=mmap.ACCESS_READ) if self._file else bytearray(end)
         )
 
-    def receive(self, name: str, lend: Lend) -> None:
-        start, end = self.places[name].start, self.places[name].stop
+    def receive(self, names: Iterable[str], lend: Lend) -> None:
+        """Tensors that have no gap between them are written together."""
+        start = end = 0
+        for name in names:
+            if (place := self.places[name]).start != end:
+                self._receive(start, end, lend)
+                start = place.start
+            end = place.stop
+        self._receive(start, end, lend)
+
+    def _receive(self, start: int, end: int, lend: Lend) -> None:
         while start < end:
             piece = lend(end - start)
             if self._file is None:

@@ -22,6 +22,8 @@ from ._threads import Job, run_in_threads
 
 _OFFER = struct.Struct("<I")
 _FILLED = struct.Struct("<II")
+# With smaller parts, threads would mostly wait for Python's lock.
+_MOST_PARTS_IN_A_JOB = 32
 
 
 class Part(Protocol):
@@ -90,7 +92,15 @@ class SharedMemory:
                 self._signals.send(_OFFER.pack(slot_of.pop(piece)))
 
     def _jobs(self, parts: Iterable[Part]) -> Iterator[Job]:
-        piece, free, capacity = 0, self._slot_bytes // 4, self._slot_bytes // 4
+        for piece, contents in enumerate(self._pieces_of(parts)):
+            if len(contents) > _MOST_PARTS_IN_A_JOB:
+                self._fill(piece, contents)
+            else:
+                yield functools.partial(self._fill, piece, contents)
+
+    def _pieces_of(self, parts: Iterable[Part]) -> Iterator[list[tuple[Part, int, int]]]:
+        """What goes into each piece: parts, each with its first value there and the number of those."""
+        free = capacity = self._slot_bytes // 4
         contents: list[tuple[Part, int, int]] = []
         for part in parts:
             first = 0
@@ -98,10 +108,10 @@ class SharedMemory:
                 contents.append((part, first, count))
                 first, free = first + count, free - count
                 if not free:
-                    yield functools.partial(self._fill, piece, contents)
-                    piece, free, contents = piece + 1, capacity, []
+                    yield contents
+                    free, contents = capacity, []
         if contents:
-            yield functools.partial(self._fill, piece, contents)
+            yield contents
 
     def _fill(self, piece: int, contents: list[tuple[Part, int, int]]) -> None:
         (slot,) = self._hear(_OFFER)

@@ -30,6 +30,8 @@ def to_state_dict(weights: Mapping[str, NDArray[Any]]) -> dict[str, torch.Tensor
     arrays = {name: np.asarray(array) for name, array in weights.items()}
 
     def converted(array: NDArray[Any]) -> torch.Tensor:
+        if array.dtype.names is None:
+            return torch.from_numpy(array)
         if is_narrow(array):
             return torch.from_numpy(array.view(np.int16)).view(torch.bfloat16)
         return _opaque.to_torch(array) if _opaque.in_file(array) else torch.from_numpy(array)
@@ -39,7 +41,7 @@ def to_state_dict(weights: Mapping[str, NDArray[Any]]) -> dict[str, torch.Tensor
 
 
 def is_narrow(array: NDArray[Any]) -> bool:
-    return bool(array.dtype == NARROW)
+    return array.dtype.names is not None and bool(array.dtype == NARROW)
 
 
 def widen(array: NDArray[Any]) -> NDArray[Any]:
@@ -54,8 +56,22 @@ def number_type(array: NDArray[Any]) -> np.dtype[Any]:
     return np.dtype(np.float32) if is_narrow(array) else array.dtype
 
 
+def as_plain_array(value: Any) -> NDArray[Any] | None:
+    """The same memory as an array of real numbers, if that takes no work. A model may have 10,000 tensors."""
+    if type(value) is np.ndarray:
+        return value if value.dtype.kind in "fiub" and value.dtype.isbuiltin == 1 else None
+    if (torch := sys.modules.get("torch")) and type(value) in (torch.Tensor, torch.nn.Parameter):
+        is_plain = value.dtype in (torch.float32, torch.float16, torch.float64, torch.int64)
+        if is_plain and value.is_cpu and value.layout is torch.strided:
+            array: NDArray[Any] = value.detach().numpy()
+            return array
+    return None
+
+
 def to_array(value: Any) -> NDArray[Any]:
     """An array for an array, a number or a PyTorch tensor on any device. bfloat16 is widened, exactly."""
+    if (array := as_plain_array(value)) is not None:
+        return array
     if np.ma.is_masked(value := with_masks(value)):
         raise ValueError("it is a masked array with missing values; fill them in first")
     if (opaque := _opaque.from_framework(value)) is not None:
@@ -69,8 +85,6 @@ def to_array(value: Any) -> NDArray[Any]:
 
 def to_narrow_array(value: Any) -> NDArray[Any]:
     """Like `to_array`, but PyTorch's bfloat16 comes as `NARROW`, so that another thread can widen it."""
-    if type(value) is np.ndarray and value.dtype.kind in "fiub":
-        return value
     if is_torch(value) and is_bfloat16(value):
         narrow: NDArray[Any] = value.detach().cpu().view(sys.modules["torch"].int16).numpy()
         return narrow.view(NARROW)

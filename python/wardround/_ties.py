@@ -31,15 +31,17 @@ def find_drifting_tie(model: Model, new: Mapping[str, Any]) -> tuple[str, str] |
     Values are compared and not memory, since a script may have copied its tensors. One may be the other's
     transpose, or have another shape or number format. Tensors that are reset to a constant do not count.
     """
-    alike: dict[int, list[tuple[str, float, float, NDArray[Any]]]] = {}
-    for name, value in new.items():
-        if number_type(model.tensors[name]).kind != "f" or not (array := to_array(value)).size:
+    floats = {name: it for name, it in new.items() if number_type(model.tensors[name]).kind == "f"}
+    has_one_format = len({_number_format(model, name) for name in floats}) == 1
+    alike: dict[object, list[tuple[str, float, float, NDArray[Any]]]] = {}
+    for name, value in floats.items():
+        if not (array := to_array(value)).size:
             continue
         if (least := float(array.min())) != (most := float(array.max())):
             # A model can have thousands of pairs of one size, so a few values of each are compared first.
             every = array.size // 64 + 1
             sample, turned = array.flat[::every], array.T.flat[::every]
-            others = alike.setdefault(array.size, [])
+            others = alike.setdefault((array.size, least, most) if has_one_format else array.size, [])
             margin = _BFLOAT16_EPSILON * max(-least, most) + _LEAST_FLOAT16
             for other, other_least, other_most, theirs in others:
                 if abs(least - other_least) > margin or abs(most - other_most) > margin:

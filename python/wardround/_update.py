@@ -15,7 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ._file import Model
-from ._tensors import is_torch, must_be_frozen, number_type, to_array, to_narrow_array, widen
+from ._tensors import as_plain_array, is_torch, must_be_frozen, number_type, to_array, to_narrow_array, widen
 from ._ties import aliases, find_drifting_tie
 
 PIECE_VALUES = 1 << 20
@@ -62,7 +62,8 @@ class Difference:
         return len(self.before)
 
     def write(self, first: int, room: NDArray[np.float32]) -> None:
-        before, after = (widen(it[first : first + len(room)]) for it in (self.before, self.after))
+        place = slice(first, first + len(room))
+        before, after = widen(self.before[place]), widen(self.after[place])
         # Subtract before narrowing, or a small step of a large counter or a float64 would be lost.
         integers = after.dtype.kind != "f" and before.dtype.kind != "f"
         wide = np.dtype(np.int64) if integers else np.result_type(after.dtype, before.dtype, np.float32)
@@ -192,7 +193,9 @@ def _dense(name: str, value: object) -> NDArray[Any]:
 
 def _checked(name: str, old: NDArray[Any], value: Any) -> Any:
     """`value` itself, if it can take the place of `old`. A converted copy of each would fill the memory."""
-    if _can_be_cut(value) and old.size > 1 and tuple(value.shape) == old.shape:
+    if (plain := as_plain_array(value)) is not None:
+        value, dtype, shape = plain, plain.dtype, plain.shape
+    elif _can_be_cut(value) and old.size > 1 and tuple(value.shape) == old.shape:
         dtype, shape = _dense(name, value[(slice(1),) * old.ndim]).dtype, old.shape
     else:
         dtype, shape = (array := _dense(name, value)).dtype, array.shape
