@@ -3,7 +3,7 @@
     python bench/site_paths.py target/release/wardround --only bfloat16 ranks
 
 It needs `psutil` and PyTorch. Each figure is the median over the sites and the rounds after the first two,
-but "first task" counts from the study's start. The stages that lie within the agent come from its debug log.
+but "first task" counts from the first round's start. The agent's own stages come from its debug log.
 """
 
 import argparse
@@ -26,7 +26,7 @@ import torch
 
 import wardround
 
-SITES, ROUNDS = 3, 5
+SITES, ROUNDS = 3, 4
 PRIVACY = {"unit": "hospital", "epsilon": 8, "delta": 1e-6, "clip": 100.0}
 
 
@@ -137,13 +137,10 @@ def stage_times_s(folder: Path) -> dict[str, float]:
         return sorted((datetime.fromisoformat(f"{stamp}+00:00").timestamp(), what) for stamp, what in stamped)
 
     logs = list(folder.glob("trial/**/*.log"))
-    everything, saves = events(*logs), dict[str, float]()
-    for at, what in everything:
-        if "saved a version" in what:
-            saves.setdefault(what.split("version=")[1].split()[0], at)
-    ends, times = list(saves.values()), defaultdict[str, list[float]](list)
+    everything, times = events(*logs), defaultdict[str, list[float]](list)
+    ends = [at for at, what in everything if "a majority has made the version" in what]
+    began = next(at for at, what in everything if "round=1" in what)
     for own in (it for it in map(events, logs) if any("has a task" in what for _, what in it)):
-        began = next(at for at, what in everything if "the study has started" in what or "round=1" in what)
         times["first task"].append(next(at for at, what in own if "has a task" in what) - began)
         for start, end in pairwise(ends[1:]):
             times["round"].append(end - start)

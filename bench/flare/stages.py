@@ -23,7 +23,6 @@ STAGES = {
     "unmask, check": "has been checked and judged",
     "step, write": "a majority has made the version",
 }
-SAVED = "saved a version"
 
 
 def main() -> None:
@@ -47,17 +46,18 @@ def main() -> None:
 
 
 def stage_times_s(folder: Path) -> list[list[float]]:
-    """For each round but the first. A round begins when the version before it is first logged as saved."""
+    """For each round but the first. A round begins when a majority has made the version before it.
+
+    The line that says that it is saved is written some 0.2 s after the save.
+    """
     events = [(float(at), what) for at, what in (it.split(" ", 1) for it in lines_of(folder / "events"))]
     for line in (line for log in folder.glob("trial/**/*.log") for line in lines_of(log)):
         stamp, is_stamped, what = line.partition("Z ")
         if is_stamped and stamp[:4].isdigit():
             events.append((datetime.fromisoformat(f"{stamp}+00:00").timestamp(), what))
-    saves: dict[str, float] = {}
-    for at, what in sorted(it for it in events if SAVED in it[1]):
-        saves.setdefault(what.split("version=")[1].split()[0], at)
+    made = sorted(at for at, what in events if STAGES["step, write"] in what)
     rounds = []
-    for start, end in pairwise(saves.values()):
+    for start, end in pairwise(made):
         within = [(at, what) for at, what in events if start < at <= end]
         ends = [max(at for at, what in within if words in what) for words in STAGES.values()]
         rounds.append([later - earlier for earlier, later in pairwise([start, *ends])])
