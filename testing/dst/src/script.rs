@@ -119,6 +119,8 @@ pub enum Script {
     ThinLinks,
     /// With a long time box, a site drops out without a word before it uploads, and then its node crashes.
     DropoutOfADeadNode,
+    /// The same, but its node freezes for half a minute.
+    DropoutOfAFrozenNode,
 }
 
 /// Sites then hold each poll for 20 s.
@@ -199,7 +201,7 @@ impl Script {
                 time_box: LONG_TIME_BOX,
                 ..plan
             },
-            Self::DropoutOfADeadNode => Plan {
+            Self::DropoutOfADeadNode | Self::DropoutOfAFrozenNode => Plan {
                 time_box: 100_000,
                 inclusion_hundredths: 100,
                 versions: 8,
@@ -313,7 +315,12 @@ impl Env {
                 | Script::FalseProofAmongAggregators
                 | Script::AggregatorsInAStorm,
             ) => None,
-            Some(Script::DropoutOfADeadNode) => self.crash_the_node_of_a_dropout(aftermath),
+            Some(Script::DropoutOfADeadNode) => {
+                self.drop_a_site_out().map(|node| self.crash(node, aftermath))
+            }
+            Some(Script::DropoutOfAFrozenNode) => {
+                self.drop_a_site_out().map(|node| self.ailments_mut(node).frozen = self.now + 30_000)
+            }
             Some(Script::LostReply) => self.lose_a_reply(),
             Some(Script::UncallableLeader) => self.cut_calls_around_the_leader(),
             Some(Script::FrozenMajority) => self.freeze_a_majority_again_and_again(),
@@ -340,14 +347,14 @@ impl Env {
 
     // Each of these gives `None` until its moment has come.
 
-    fn crash_the_node_of_a_dropout(&mut self, aftermath: &mut Aftermath) -> Option<()> {
+    /// Returns the site's node.
+    fn drop_a_site_out(&mut self) -> Option<Party> {
         let round = self.log.round().filter(|_| self.now >= ALL_SITES_HEARD)?;
         let site = Some(round).filter(|round| round.stage() == Stage::Upload)?.owing().next()?;
         let home = Picker::rank_for(site, (0..self.plan.nodes as usize).collect())[0];
         let site = Party::Site(self.cast.number_of(site)?);
         self.ailments_mut(site).cut_off = self.now + LONG_TIME_BOX;
-        self.crash(Party::Node(home as u64 + 1), aftermath);
-        Some(())
+        Some(Party::Node(home as u64 + 1))
     }
 
     fn wipe_a_debtor(&mut self, aftermath: &mut Aftermath) -> Option<()> {

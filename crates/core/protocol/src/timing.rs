@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use wardround_identity::{Kit, RoundTrip};
 
+use crate::Work;
+
 /// The timers of nodes and sites. Each is a multiple of the longest round trip that the alliance expects, which is
 /// 100 ms by default. Timers affect only progress, never safety.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -125,6 +127,18 @@ impl Timing {
         (time_box / 20).max(self.queueing(quorum)).max(self.election() - self.suspicion() - self.round_trip())
     }
 
+    /// The longest hold that a site asks for once it has said that it has got this far, in a round of this age.
+    ///
+    /// A round may be far shorter than its time box, so the hold of a site that trains follows the age. After the training,
+    /// the round waits for whatever the site waits for, so it must notice a frozen node soon.
+    pub fn hold_at_work(self, work: Work, round_age: Duration) -> Duration {
+        match work {
+            Work::Idle => Self::LONGEST_HOLD,
+            Work::Fetching | Work::Queued | Work::Training => (round_age / 20).max(self.delayed_answer()),
+            Work::Trained | Work::Uploading => self.delayed_answer(),
+        }
+    }
+
     /// How long a node keeps a poll beyond its hold while an election is under way. A site that is sent away during an
     /// election might go to the very node whose failure caused it. But the answer must come before the site leaves.
     pub fn hold_during_election(self) -> Duration {
@@ -145,8 +159,12 @@ impl Timing {
     /// How long a site counts as online after its node has fallen silent. The site notices that only when its hold
     /// ends, and of five replicas the next one that it tries may be frozen too.
     pub fn online_after_its_node(self, time_box: Duration, quorum: u32) -> Duration {
-        self.online_after_poll()
-            + 2 * (self.hold(time_box, quorum).min(Self::LONGEST_HOLD) + self.queueing(quorum))
+        self.online_after_two_holds(self.hold(time_box, quorum), quorum)
+    }
+
+    /// The same for a site that asks for no longer holds than this.
+    pub fn online_after_two_holds(self, hold: Duration, quorum: u32) -> Duration {
+        self.online_after_poll() + 2 * (hold.min(Self::LONGEST_HOLD) + self.queueing(quorum))
     }
 
     /// The time that an upload must take to get a standby copy at another node. A shorter one starts again if its node

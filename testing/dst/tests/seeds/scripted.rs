@@ -34,13 +34,22 @@ fn a_quick_studys_sum_crosses_thin_links_among_five_replicas_without_an_election
 /// The leader does not call this seed's sites to itself, so the script knows their nodes.
 #[test]
 fn a_round_waits_only_seconds_for_a_dropout_whose_node_has_died() {
-    let run = Runner { script: Some(Script::DropoutOfADeadNode), ..runner(None) }.run(0, true);
+    assert_seals_within(10.0, Script::DropoutOfADeadNode);
+}
+
+#[test]
+fn a_round_waits_only_seconds_for_a_dropout_whose_node_has_frozen() {
+    assert_seals_within(12.0, Script::DropoutOfAFrozenNode);
+}
+
+fn assert_seals_within(seconds: f64, script: Script) {
+    let run = Runner { script: Some(script), ..runner(None) }.run(0, true);
     let mut story = run.story.iter();
-    let fault = story.find(|line| line.contains("FAULT DropoutOfADeadNode")).unwrap();
+    let fault = story.find(|line| line.contains(&format!("FAULT {script:?}"))).unwrap();
     let seal = story.find(|line| line.contains(r#""kind":"sealed""#)).unwrap();
     let second = |line: &str| line.split_whitespace().next().unwrap().parse::<f64>().unwrap();
     assert!(run.violations.is_empty(), "{:?}", run.violations);
-    assert!(second(seal) - second(fault) < 10.0, "{fault}\n{seal}");
+    assert!(second(seal) - second(fault) < seconds, "{fault}\n{seal}");
 }
 
 #[test]

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tracing::info;
 use wardround_identity::Digest;
 use wardround_ledger::{Command, Ledger, Liveness, Outcome, Scheduler, ShareFiles};
-use wardround_protocol::{RoundId, Stage};
+use wardround_protocol::{RoundId, Stage, Timing, Work};
 
 use self::finish::Finisher;
 use self::watch::Watch;
@@ -141,14 +141,16 @@ impl Leader {
         }
     }
 
-    fn time_to_move(&self, time_box: Duration, quorum: u32) -> TimeToMove {
-        let longest = TimeToMove::always(self.log.timing.lost_with_its_node(time_box, quorum));
-        // A dead node's site may have moved to a frozen one.
-        match self.gossip.failures.is_any_peer_silent() {
-            true => longest,
-            false => {
-                TimeToMove { after_a_hang_up: self.log.timing.online_after_a_hang_up(quorum), ..longest }
-            }
+    /// For a site that has got this far in a round of this age. `hold` is the study's.
+    fn time_to_move(&self, hold: Duration, quorum: u32, work: Work, round_age: Duration) -> TimeToMove {
+        let timing = self.log.timing;
+        let hold_of = |work| hold.min(Timing::LONGEST_HOLD).min(timing.hold_at_work(work, round_age));
+        TimeToMove {
+            after_a_hang_up: timing.online_after_a_hang_up(quorum),
+            from_a_silent_peer: timing.online_after_two_holds(hold_of(work), quorum),
+            // A link that fails during a poll has half of its hold to come back, on average. A site whose polls are short
+            // because it has trained is no less worth that wait.
+            grace: hold_of(Work::Training).saturating_sub(hold_of(work)) / 2,
         }
     }
 
@@ -160,11 +162,21 @@ impl Leader {
             return Next::LookIn(self.log.timing.report_interval());
         }
         let time_box = Duration::from_millis(study.settings().expected_training_ms);
-        let time_to_move = self.log.timing.online_after_its_node(time_box, study.settings().quorum);
-        let moving = self.time_to_move(time_box, study.settings().quorum);
+        let (timing, quorum) = (self.log.timing, study.settings().quorum);
+        let time_to_move = timing.online_after_its_node(time_box, quorum);
+        let notes = study.round().map(|round| self.presence.rounds.notes(round.id())).unwrap_or_default();
+        let is_any_peer_silent = self.gossip.failures.is_any_peer_silent();
+        let moving = |site| {
+            let mut time =
+                self.time_to_move(timing.hold(time_box, quorum), quorum, notes.work(site), notes.age);
+            // A dead node's site may have moved to a frozen one.
+            if is_any_peer_silent {
+                time.after_a_hang_up = time.after_a_hang_up.max(time.from_a_silent_peer);
+            }
+            time
+        };
         let (online, first_goes_offline_in) = self.presence.online_or_moving(Some(study.digest), moving);
         let blind_for = time_to_move.checked_sub(self.watch.unbroken_for()).filter(|left| !left.is_zero());
-        let notes = study.round().map(|round| self.presence.rounds.notes(round.id())).unwrap_or_default();
         let since_own_failure = Some(self.watch.unbroken_for()).filter(|&since| since < notes.age);
         let since_node_failure =
             self.gossip.failures.since_the_last().into_iter().chain(since_own_failure).min();

@@ -54,6 +54,8 @@ pub struct TimeToMove {
     pub from_a_silent_peer: Duration,
     /// A site whose connection is closed moves at once. If it has not come after this long, it had dropped out before.
     pub after_a_hang_up: Duration,
+    /// What the site gets beyond each of these times, and beyond the usual one after its last poll.
+    pub grace: Duration,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -198,15 +200,19 @@ impl Presence {
 
     /// Whether each site is online at any node, by enrolment number.
     pub fn online(&self, study: PolledFor) -> Vec<bool> {
-        self.online_or_moving(study, TimeToMove::always(self.linger)).0
+        self.online_or_moving(study, |_| TimeToMove::always(self.linger)).0
     }
 
     /// The same, but a site that was polling a peer when that failed gets `time_to_move` to reach another node.
     /// The silence is the peer's, and says nothing about the site. It also returns the time until the next site will go
     /// offline, unless that site is heard from.
-    pub fn online_or_moving(&self, study: PolledFor, time_to_move: TimeToMove) -> (Vec<bool>, Duration) {
+    pub fn online_or_moving(
+        &self,
+        study: PolledFor,
+        time_to_move: impl Fn(u32) -> TimeToMove,
+    ) -> (Vec<bool>, Duration) {
         let (studies, now, mut soonest) = (self.studies.lock(), Instant::now(), Duration::MAX);
-        let mut lately = |seen: &Seen| {
+        let mut lately = |seen: &Seen, time_to_move: TimeToMove| {
             let was_left_there = seen.named_by.is_some() && seen.elsewhere > seen.began_here;
             let linger = match was_left_there {
                 true if seen.was_hung_up_on => time_to_move.after_a_hang_up,
@@ -218,10 +224,13 @@ impl Presence {
             let moving = at_the_other
                 .and_then(|at| time_to_move.from_a_silent_peer.checked_sub(now - at))
                 .filter(|left| !left.is_zero());
-            seen.time_left(linger, now).max(moving).inspect(|&left| soonest = soonest.min(left)).is_some()
+            let left = seen.time_left(linger.saturating_add(time_to_move.grace), now);
+            left.max(moving).inspect(|&left| soonest = soonest.min(left)).is_some()
         };
         let sites = studies.get(&study).into_iter().flatten();
-        (sites.map(|seen| seen.open_polls > 0 || lately(seen)).collect(), soonest)
+        let online =
+            (0..).zip(sites).map(|(site, seen)| seen.open_polls > 0 || lately(seen, time_to_move(site)));
+        (online.collect(), soonest)
     }
 
     fn announce_if_new(&self, study: PolledFor, before: &Seen, now: Instant) {
@@ -240,7 +249,7 @@ impl Presence {
 
 impl TimeToMove {
     pub fn always(time: Duration) -> Self {
-        Self { from_a_silent_peer: time, after_a_hang_up: time }
+        Self { from_a_silent_peer: time, after_a_hang_up: time, grace: Duration::ZERO }
     }
 }
 
@@ -307,10 +316,10 @@ mod tests {
         presence.seen_elsewhere(restarted, &[]);
         presence.linger = Duration::ZERO;
         assert_eq!(
-            presence.online_or_moving(None, TimeToMove::always(Duration::MAX)).0,
+            presence.online_or_moving(None, |_| TimeToMove::always(Duration::MAX)).0,
             [true, false, false, false]
         );
-        assert_eq!(presence.online_or_moving(None, TimeToMove::always(Duration::ZERO)).0, [false; 4]);
+        assert_eq!(presence.online_or_moving(None, |_| TimeToMove::always(Duration::ZERO)).0, [false; 4]);
     }
 
     #[test]
@@ -321,10 +330,10 @@ mod tests {
             presence.seen_elsewhere(peer, &[(None, unweighed(&[0]))]);
         }
         presence.seen_elsewhere(left, &[]);
-        assert_eq!(presence.online_or_moving(None, TimeToMove::always(Duration::MAX)).0, [true]);
-        assert_eq!(presence.online_or_moving(None, TimeToMove::always(Duration::ZERO)).0, [false]);
+        assert_eq!(presence.online_or_moving(None, |_| TimeToMove::always(Duration::MAX)).0, [true]);
+        assert_eq!(presence.online_or_moving(None, |_| TimeToMove::always(Duration::ZERO)).0, [false]);
         presence.seen_elsewhere(PEER, &[]);
-        assert_eq!(presence.online_or_moving(None, TimeToMove::always(Duration::MAX)).0, [false]);
+        assert_eq!(presence.online_or_moving(None, |_| TimeToMove::always(Duration::MAX)).0, [false]);
     }
 
     #[test]
@@ -337,7 +346,10 @@ mod tests {
         presence.seen_elsewhere(frozen, &[(None, unweighed(&[1, 2]))]);
         let online = |after_a_hang_up| {
             presence
-                .online_or_moving(None, TimeToMove { from_a_silent_peer: Duration::MAX, after_a_hang_up })
+                .online_or_moving(None, |_| TimeToMove {
+                    after_a_hang_up,
+                    ..TimeToMove::always(Duration::MAX)
+                })
                 .0
         };
         assert_eq!(online(Duration::MAX), [true; 3]);

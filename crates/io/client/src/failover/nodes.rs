@@ -73,6 +73,8 @@ pub(super) struct Learned {
     pub last_polled: Option<usize>,
     /// The last round in which the site's upload was accepted or parked.
     pub last_delivery: u64,
+    /// The age of the open round at the last answer, if there was one.
+    pub round_age: Option<Duration>,
 }
 
 impl<L: Link> Nodes<L> {
@@ -254,6 +256,7 @@ impl Polls {
             failed_back: false,
             last_polled: None,
             last_delivery: 0,
+            round_age: None,
         };
         Self {
             longest_hold,

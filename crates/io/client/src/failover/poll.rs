@@ -25,15 +25,17 @@ impl<L: Link> Nodes<L> {
         let (mut backoff, mut outage) = (self.backoff(), Outage::new(self.timing.outage()));
         loop {
             let (node, began) = (self.current(), Instant::now());
-            let hold = self.hold_at(node, hold);
+            let hold = self.hold_at(node, hold).min(self.longest_hold_after(poll));
             let answer = tokio::select! {
                 answer = self.poll(node, poll, hold) => answer,
                 never = self.report_if_held_up(node, poll) => match never {},
                 () = self.until_fled_from(node) => continue,
+                () = self.until_too_long(poll, hold) => continue,
             };
             let error = match answer {
                 Ok(mut site_events) => {
                     outage.end();
+                    self.learned().round_age = site_events.round_age_ms.map(Duration::from_millis);
                     if let Some(SiteEvent::Invited(invitation)) = site_events.events.first() {
                         self.learned().enclosed =
                             site_events.model.take().map(|it| (invitation.base.number, it));
@@ -70,6 +72,25 @@ impl<L: Link> Nodes<L> {
         let mut learned = self.learned();
         let has_gone_back = learned.last_polled.replace(node) != Some(node) && learned.failed_back;
         learned.silence.hold(if has_gone_back { wanted.min(self.timing.suspicion()) } else { wanted })
+    }
+
+    /// The leader counts on this limit when it decides how long a silent node's sites may need to move.
+    fn longest_hold_after(&self, poll: Poll) -> Duration {
+        let age = self.learned().round_age;
+        age.map_or(Duration::MAX, |age| self.timing.hold_at_work(self.work_in(poll.after.round), age))
+    }
+
+    /// Waits until the site has got so far in its round that a poll with this hold must give way to a shorter one.
+    async fn until_too_long(&self, poll: Poll, hold: Duration) {
+        let mut work = self.polls.work.subscribe();
+        while hold <= self.longest_hold_after(poll) {
+            work.changed().await.expect("the sender lives as long as these nodes");
+        }
+    }
+
+    fn work_in(&self, round: u64) -> Work {
+        let (latest, work) = *self.polls.work.borrow();
+        if latest == round { work } else { Work::Idle }
     }
 
     /// Whether the site's study is quick, and the site talks to the leader.
@@ -195,8 +216,7 @@ impl<L: Link> Nodes<L> {
     }
 
     async fn poll(&self, node: usize, poll: Poll, hold: Duration) -> Result<SiteEvents, Error> {
-        let (round, work) = *self.polls.work.borrow();
-        let work = if round == poll.after.round { work } else { Work::Idle };
+        let work = self.work_in(poll.after.round);
         let (hold_ms, training) = (hold.as_millis().try_into().unwrap_or(u32::MAX), self.learned().training);
         let poll = Poll { hold_ms, work, training, times: self.learned().times, ..poll };
         let (began, limit) = (Instant::now(), hold + self.allowance());
