@@ -1,6 +1,6 @@
 """Each target, worked out from the simulator's reports and held against its yardstick."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from operator import itemgetter
 from statistics import mean, median
@@ -53,6 +53,9 @@ def fixed_targets() -> list[Target]:
         *slow_hospitals(),
         *consortium(),
         *slow_links(),
+        *beyond_training("every_gradient", 1.0, range(1, 31)),
+        *beyond_training("short_rounds", 3.6, (2, 3, 5)),
+        *beyond_training("satellites", 4.6, (2, 3, 5)),
     ]
 
 
@@ -62,6 +65,7 @@ def full_size_round(limits: dict, flower_s: float) -> list[Target]:
     flower, run = f"Flower {flower_s:.0f} s on one core", ("flat_out",)
     return [
         Target("flat_out: round, s", run, each_round(lambda r: r["wall_s"]), 2 * floor_s, floors),
+        Target("flat_out: version 3, s", run, of_versions("seconds", [3]), yardstick="1.5 times dfb7a2d's"),
         Target("flat_out: last upload to saved, s", run, close_to_saved_s, flower_s / 100, flower),
         Target("flat_out: unmasking CPU-s", run, each_round(unmask_cpu_s), yardstick=flower),
         Target("flat_out: node CPU-s a round", run, each_round(node_cpu_s)),
@@ -91,11 +95,28 @@ def consortium() -> list[Target]:
 
     run = ("consortium",)
     return [
-        Target("consortium: a version, s", run, steady("seconds"), 33, "10 s of training"),
+        Target("consortium: a version, s", run, steady("seconds"), 27, "10 s of training"),
         Target("consortium: last upload to saved, s", run, steady("close_to_saved_s"), 2.5),
         Target("consortium: node resident, MB", run, lambda r: r["coordinator"]["peak_rss_mb"], 1500),
+        Target("consortium: site CPU-s a round", run, lambda r: r["site"]["cpu_s_per_round"], 6),
+        Target("consortium: bits up", run, steady("bits_up"), 18),
+        Target("consortium: bits up in round 1", run, of_versions("bits_up", [1]), 18),
         Target("consortium: site upload, MB", run, lambda r: r["site"]["up_mb_per_round"]),
     ]
+
+
+def beyond_training(name: str, goal_s: float, versions: Iterable[int]) -> list[Target]:
+    """The scenario's own comment has the floor, and says which versions count."""
+    run = (name,)
+    return [
+        Target(f"{name}: beyond training, s", run, of_versions("overhead_s", versions), goal_s),
+        Target(f"{name}: bits up", run, of_versions("bits_up", versions)),
+        Target(f"{name}: bits up in round 1", run, of_versions("bits_up", [1])),
+    ]
+
+
+def of_versions(key: str, versions: Iterable[int]) -> Callable[[dict], float]:
+    return lambda report: median(report["versions"][version - 1][key] for version in versions)
 
 
 def slow_links() -> list[Target]:

@@ -30,12 +30,15 @@ def main() -> None:
     parser.add_argument("--runs", type=int, default=3, help="of each system; the median decides")
     parser.add_argument("--only", nargs="+", choices=LOADS, default=list(LOADS))
     parser.add_argument("--parameters", type=int, help="in place of the load's own")
+    parser.add_argument("--alone", action="store_true", help="time wardround alone")
     options = parser.parse_args()
     for load in options.only:
         parameters, sites, rounds, tunings = LOADS[load]
         parameters = options.parameters or parameters
         systems: dict[str, Play] = {"wardround": partial(play_wardround, options.program.resolve())}
-        systems |= {f"FLARE, {tuning}": partial(play_flare, tuning) for tuning in tunings}
+        systems |= {
+            f"FLARE, {tuning}": partial(play_flare, tuning) for tuning in tunings if not options.alone
+        }
         runs: dict[str, list[dict[str, float]]] = {name: [] for name in systems}
         for _ in range(options.runs):
             for name, play in systems.items():
@@ -66,7 +69,8 @@ def report(runs: dict[str, list[dict[str, float]]]) -> None:
         spreads = [f"{key} {median(it):.3g} ({min(it):.3g} to {max(it):.3g})" for key, it in columns.items()]
         print(f"  {name:<16} {'; '.join(spreads)}")
     ours, *theirs = (median(run["round, s"] for run in figures) for figures in runs.values())
-    print(f"  wardround takes {ours / min(theirs):.2f} of FLARE's best time.", flush=True)
+    if theirs:
+        print(f"  wardround takes {ours / min(theirs):.2f} of FLARE's best time.", flush=True)
 
 
 if __name__ == "__main__":
