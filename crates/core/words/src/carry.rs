@@ -12,7 +12,7 @@ use multiversion::multiversion;
 pub(crate) type Limb = [u8; 8];
 
 /// The most limbs that are added at a time. They stay in the first-level cache while every mask is applied.
-pub(crate) const TILE_LIMBS: usize = 512;
+pub(crate) const TILE_LIMBS: usize = 256;
 
 /// The top bits of the words in a tile that begins at this limb of a vector.
 pub(crate) fn top_bits(width: usize, first_limb: usize) -> &'static [u64] {

@@ -7,6 +7,7 @@ mod carry;
 mod masking;
 mod packing;
 mod stream;
+mod tally;
 mod vector;
 
 pub use masking::Sign;

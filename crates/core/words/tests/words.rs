@@ -83,6 +83,26 @@ fn a_mask_at_any_offset_adds_the_streams_own_bits() {
 }
 
 #[test]
+fn many_masks_at_once_give_the_same_words_as_one_at_a_time() {
+    let rng = &mut StdRng::seed_from_u64(7);
+    for width in widths() {
+        for share_of_plus in [0.0, 0.5, 1.0] {
+            let sign =
+                |rng: &mut StdRng| if rng.random_bool(share_of_plus) { Sign::Plus } else { Sign::Minus };
+            let count = rng.random_range(28..100);
+            let masks = Vec::from_iter((0..count).map(|_| (Stream::new(&rng.random()), sign(rng))));
+            let (len, first) =
+                (rng.random_range(70_000..90_000) / width.bits(), 128 * rng.random_range(0..9));
+            let mut words = Words::from_signed(width, &values(len, rng));
+            let mut expected = words.clone();
+            words.mask(&masks, 5, first);
+            masks.chunks(1).for_each(|mask| expected.mask(mask, 5, first));
+            assert!(words == expected, "{count} masks on words of {width:?}");
+        }
+    }
+}
+
+#[test]
 fn a_stream_is_aes_of_the_block_and_the_row() {
     let stream = Stream::new(&[0; 16]);
     let read = |row, first, len| hex::encode(stream.words(row, first, len, &mut Vec::new()).as_flattened());
