@@ -275,6 +275,12 @@ impl Polling<'_> {
         self.presence.seen(self.study, self.site).next_key = next_key;
     }
 
+    /// Notes that this is the site's next long poll, and no probe beside one. So it awaits no earlier answer.
+    pub fn follows_the_last(&self) {
+        let mut seen = self.presence.seen(self.study, self.site);
+        seen.here = seen.here.min(Some(Instant::now()));
+    }
+
     /// Ends a poll with an answer, as opposed to one on which the site has hung up.
     ///
     /// The answer may be lost. The site would then wait until its hold is over, so the poll counts as open until then.
@@ -354,6 +360,16 @@ mod tests {
         };
         assert_eq!(online(Duration::MAX), [true; 3]);
         assert_eq!(online(Duration::ZERO), [false, true, true]);
+    }
+
+    #[test]
+    fn a_short_poll_ends_the_wait_for_the_rest_of_a_long_one() {
+        let presence = Presence { linger: Duration::ZERO, ..Presence::new(Timing::default()) };
+        presence.polling(None, 0, None).answered(Instant::now() + Duration::from_secs(3600));
+        let next = presence.polling(None, 0, None);
+        next.follows_the_last();
+        next.answered(Instant::now());
+        assert_eq!(presence.online(None), [false]);
     }
 
     #[test]

@@ -35,7 +35,9 @@ impl<L: Link> Nodes<L> {
             let error = match answer {
                 Ok(mut site_events) => {
                     outage.end();
-                    self.learned().round_age = site_events.round_age_ms.map(Duration::from_millis);
+                    // A node may not have started the clock of a round that it has only just opened.
+                    let age = Duration::from_millis(site_events.round_age_ms.unwrap_or(0));
+                    self.learned().round_age = (site_events.cursor.stage != Stage::Ended).then_some(age);
                     if let Some(SiteEvent::Invited(invitation)) = site_events.events.first() {
                         self.learned().enclosed =
                             site_events.model.take().map(|it| (invitation.base.number, it));
