@@ -89,6 +89,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Counting the rules on sick nodes](sickness-rules.md)
 - [A node's own load is no sickness](own-load.md)
 - [A dead node's sites move at once, so its dropouts are not awaited](hang-ups.md)
+- [Shorter polls, so that silent sites hold a round for seconds](short-polls.md)
 - [Keeping the cohort open](open-cohort.md)
 - [When a round closes](closing-rule.md)
 - [Where the time of a short round goes](late-rounds.md)

@@ -26,3 +26,15 @@ gave the whole gain in masking and adding. Compiling the packing once for each w
 
 **What we left.** Making the integers is 2.7 times its roofline, and reading the update and the model as float64 is the largest part of it. A prover that reads them four times so spends about 20 ns of the 125 that
 we allow it for a value. A site with memory to spare could keep them. The compact step is far from its roofline, but takes half a CPU-second for 110M values, once for each version.
+
+## Many masks at once
+
+After dropouts the nodes remove thousands of masks, which was 2 s of [a round of 300 sites](where-the-time-goes.md). Adding a mask took nearly as long as making it. From 28 masks on, carry-save adders now count the ones at each bit position, and only one tile for every eight masks is added as words.
+The masks are the same. These are GB/s of masks on one core of a busy Zen 5, the best of several tries, for 65,536 words of 18 bits.
+
+| Masks | 4 to 16 | 29 | 49 | 3,000 |
+|---|--:|--:|--:|--:|
+| One by one | 20 | 23.1 | 22.9 | 21.8 |
+| Counted first, in tiles of 2 KiB | Not used | 24.2 | 26.3 | 29.8 |
+
+With the former tiles of 4 KiB the thirteen tiles did not fit the first-level cache, and 49 masks gained only a tenth. Twelve masks lost a tenth, and rows of 2,000 words up to a quarter, so neither is counted first.
