@@ -106,3 +106,7 @@ The first table comes from each site's requests. The second comes from the kerne
 - **Removing the masks takes 2 s of the 2.5 after the seal,** with the nodes' cores 60% busy. Each of the 84 absent sites leaves a mask with each counted neighbour.
 - **The nodes write about one byte to disk for each uploaded byte,** at over half of their disks' speed. Nothing waits for that yet. Zeroing fresh pages is the largest entry of their profile, at a ninth of the busy time.
 - **The frozen leader cost 13 s.** Its sites left it when their polls of 6 s had run out, and their uploads 5 to 18 s after the freeze. The seal then waited 6 s more for dropouts that had polled it, and would have waited 9 s if it had not woken.
+
+## The second question
+
+With the new encoding and ring rows the sites need a quarter of the processor time. What binds then, and does it hold with 600 sites, uneven links and trainers, and a leader that freezes at the peak? The fleet is the same.
