@@ -19,6 +19,12 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     postcard::to_stdvec(value).expect("every message type has a postcard encoding")
 }
 
+/// The length of the value's encoding.
+pub fn len<T: Serialize + ?Sized>(value: &T) -> usize {
+    let counter = postcard::ser_flavors::Size::default();
+    postcard::serialize_with_flavor(value, counter).expect("every message type has a postcard encoding")
+}
+
 /// Postcard alone accepts trailing bytes, overlong varints and unsorted maps; encoding again rules out all of them.
 pub fn decode<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
     let value = postcard::from_bytes(bytes).map_err(Malformed::Unreadable)?;

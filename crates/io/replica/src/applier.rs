@@ -1,6 +1,7 @@
 //! Feeds committed entries to the machine, away from the threads that keep heartbeats going.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -34,7 +35,8 @@ pub(crate) struct Applier {
 
 /// A snapshot that is taken but not yet stored.
 pub(crate) struct Taken {
-    snapshot: Option<Snapshot>,
+    /// With its lasting ranges.
+    snapshot: Option<(Snapshot, Vec<Range<usize>>)>,
     store: LogStore,
 }
 
@@ -64,8 +66,10 @@ impl RaftStateMachine<Types> for Applier {
 
     async fn get_snapshot_builder(&mut self) -> Taken {
         let machine = self.machine.clone();
-        let state = self.check(spawn_blocking(move || machine.snapshot()).await).ok();
-        let snapshot = state.map(|state| Snapshot { meta: self.reached.clone(), snapshot: state.into() });
+        let meta = self.reached.clone();
+        let take =
+            move || Ok((Snapshot { meta, snapshot: machine.snapshot()?.into() }, machine.lasting_ranges()));
+        let snapshot = self.check(spawn_blocking(take).await).ok();
         Taken { snapshot, store: self.store.clone() }
     }
 
@@ -126,9 +130,9 @@ impl RaftSnapshotBuilder<Types> for Taken {
     type SnapshotData = Bytes;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let snapshot =
+        let (snapshot, lasting) =
             self.snapshot.clone().ok_or_else(|| io::Error::other("the machine gave no snapshot"))?;
-        self.store.keep_own_snapshot(snapshot.clone());
+        self.store.keep_own_snapshot(snapshot.clone(), lasting);
         Ok(snapshot)
     }
 }

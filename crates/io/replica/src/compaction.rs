@@ -17,9 +17,10 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_LOG_BYTES: usize = 64 << 20;
 /// Small entries take far more room in the files than in memory, so it is also compacted once that is this much.
 const MAX_PADDING_BYTES: usize = 4 << 20;
-/// A snapshot has the whole state, such as every finished study, however little has changed. So those that the owner asks
-/// for are spaced out to this rate, and what a node writes does not grow with that state.
+/// A snapshot has the whole state, however little has changed. So those that the owner asks for are spaced out to this rate.
 const ASKED_BYTES_PER_S: f64 = 256e3;
+/// The same for the bytes on the shelf, which are encoded and compared, but not written again.
+const SHELVED_BYTES_PER_S: f64 = 2e6;
 /// The owner asks in order to erase secrets, which must not wait longer than this.
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 
@@ -36,7 +37,10 @@ pub(crate) async fn run(
         let snapshot_bytes = store.snapshot().map_or(0, |snapshot| snapshot.snapshot.len());
         let is_large = store.log_bytes() > MAX_LOG_BYTES.max(snapshot_bytes)
             || store.padding_bytes() > MAX_PADDING_BYTES.max(snapshot_bytes);
-        let pause = Duration::from_secs_f64(snapshot_bytes as f64 / ASKED_BYTES_PER_S).min(LONGEST_PAUSE);
+        let shelved_bytes = store.shelved_bytes().min(snapshot_bytes);
+        let pause_s = (snapshot_bytes - shelved_bytes) as f64 / ASKED_BYTES_PER_S
+            + shelved_bytes as f64 / SHELVED_BYTES_PER_S;
+        let pause = Duration::from_secs_f64(pause_s).min(LONGEST_PAUSE);
         if is_large || (is_asked && taken_at.is_none_or(|at| at.elapsed() >= pause)) {
             (is_asked, taken_at) = (false, Some(Instant::now()));
             raft.trigger().snapshot().await?;

@@ -1,6 +1,7 @@
 //! The owner's state machine.
 
 use std::io;
+use std::ops::Range;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -76,6 +77,12 @@ pub trait Machine: Send + Sync + 'static {
     /// Encodes all that has been applied. It may block.
     fn snapshot(&self) -> io::Result<Vec<u8>>;
 
+    /// The parts of the snapshot just taken that the next ones will most likely have too, in order. They are written to the
+    /// disk again only when one of them has changed. A wrong answer costs nothing but writes. It may block.
+    fn lasting_ranges(&self) -> Vec<Range<usize>> {
+        Vec::new()
+    }
+
     /// Fetches from peers whatever [`Self::restore`] will need for a leader's snapshot, and keeps trying them rather than
     /// fail. Unlike the other methods it runs beside [`Self::apply`], so it must leave the state as it is.
     fn prepare_to_restore(&self, _snapshot: &[u8]) -> impl Future<Output = io::Result<()>> + Send {
@@ -96,6 +103,9 @@ pub(crate) trait ByteMachine: Send + Sync {
     fn apply(&self, place: Place, command: &[u8]) -> io::Result<Bytes>;
     fn after_entry(&self);
     fn snapshot(&self) -> io::Result<Vec<u8>>;
+    fn lasting_ranges(&self) -> Vec<Range<usize>> {
+        Vec::new()
+    }
     fn prepare_to_restore<'a>(&'a self, snapshot: &'a [u8]) -> BoxFuture<'a, io::Result<()>>;
     fn restore<'a>(&'a self, snapshot: &'a [u8]) -> BoxFuture<'a, io::Result<()>>;
     fn after_restore(&self, place: Place);
@@ -126,6 +136,10 @@ impl<M: Machine> ByteMachine for M {
 
     fn snapshot(&self) -> io::Result<Vec<u8>> {
         Machine::snapshot(self)
+    }
+
+    fn lasting_ranges(&self) -> Vec<Range<usize>> {
+        Machine::lasting_ranges(self)
     }
 
     fn prepare_to_restore<'a>(&'a self, snapshot: &'a [u8]) -> BoxFuture<'a, io::Result<()>> {

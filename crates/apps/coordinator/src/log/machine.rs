@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -420,6 +421,10 @@ impl wardround_replica::Machine for Machine {
         self.audit.sync()?;
         let old = self.old_ledger.lock().as_ref().map(OldLedger::to_snapshot);
         Ok(old.unwrap_or_else(|| self.ledger().to_snapshot()))
+    }
+
+    fn lasting_ranges(&self) -> Vec<Range<usize>> {
+        if self.old_ledger.lock().is_some() { Vec::new() } else { self.ledger().lasting_ranges() }
     }
 
     async fn prepare_to_restore(&self, snapshot: &[u8]) -> io::Result<()> {

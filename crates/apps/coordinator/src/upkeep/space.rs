@@ -125,7 +125,7 @@ impl Gauge {
         let (&needed_bytes, answering) = (lacks.values().max()?, self.of_replicas(ledger));
         let has_room = |node| answering.contains_key(&node) && !lacks.contains_key(&node);
         let goes_on = ledger.cluster_config().has_majority_of(has_room)
-            || ledger.studies().cursors().is_past(round, Stage::Upload);
+            || ledger.studies().is_past(round, Stage::Upload);
         (!goes_on).then(|| RoomWait { needed_bytes, nodes: lacks.into_keys().collect() })
     }
 

@@ -8,6 +8,7 @@ mod leads;
 mod local_from;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name};
@@ -21,8 +22,8 @@ use crate::{Rejection, Study};
 /// The studies. None is ever removed, so that a name is used once and finished studies' models stay fetchable.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Studies {
-    /// The studies, in the order in which they were started.
-    all: Vec<Study>,
+    /// The studies, in the order in which they were started. Copies of a ledger share each until one of them changes it.
+    all: Vec<Arc<Study>>,
     /// Each study's index in `all`, by the digest of its charter.
     indices: BTreeMap<Digest, usize>,
     pub(crate) comparisons: Comparisons,
@@ -54,7 +55,7 @@ pub struct FileWatch {
 impl Studies {
     /// The studies, in the order in which they were started.
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Study> {
-        self.all.iter()
+        self.all.iter().map(Arc::as_ref)
     }
 
     pub fn named(&self, name: &Name) -> Option<&Study> {
@@ -63,7 +64,7 @@ impl Studies {
 
     /// The study whose charter has this digest.
     pub fn get(&self, digest: Digest) -> Option<&Study> {
-        self.all.get(*self.indices.get(&digest)?)
+        self.all.get(*self.indices.get(&digest)?).map(Arc::as_ref)
     }
 
     /// The study's place in the order of starts, in which one that goes on after its end counts as started again. It is 0 if
@@ -95,6 +96,13 @@ impl Studies {
         &self.code
     }
 
+    /// Like [`Cursors::is_past`], without the cost of listing every study.
+    pub fn is_past(&self, round: RoundId, stage: Stage) -> bool {
+        self.get(round.study)
+            .map(Study::cursor)
+            .is_some_and(|now| (now.round, now.stage) > (round.number, stage))
+    }
+
     pub fn cursors(&self) -> Cursors {
         let newest = |study: &Study| (!study.versions().is_erased()).then(|| study.newest().number);
         Cursors {
@@ -120,11 +128,11 @@ impl Studies {
     }
 
     pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = &mut Study> {
-        self.all.iter_mut()
+        self.all.iter_mut().map(Arc::make_mut)
     }
 
     pub(crate) fn get_mut(&mut self, digest: Digest) -> Option<&mut Study> {
-        self.all.get_mut(*self.indices.get(&digest)?)
+        self.all.get_mut(*self.indices.get(&digest)?).map(Arc::make_mut)
     }
 
     /// Shrinks the finished studies. A study is not shrunk as soon as it ends, since that is when it is likeliest to be amended.
@@ -139,7 +147,7 @@ impl Studies {
 
     pub(crate) fn add(&mut self, study: Study) {
         self.indices.insert(study.digest, self.all.len());
-        self.all.push(study);
+        self.all.push(study.into());
     }
 }
 

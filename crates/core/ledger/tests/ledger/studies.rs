@@ -1,5 +1,6 @@
 //! Studies run side by side. Each has its own rounds and versions, and nothing of one counts in the other.
 
+use wardround_identity::codec::encode;
 use wardround_identity::{Digest, Name, Signed, codec};
 use wardround_ledger::{Backup, Batch, Command, Decision, Outcome, Rejection, Study, Verdict};
 use wardround_protocol::{
@@ -22,6 +23,20 @@ fn a_finished_study_keeps_nothing_for_each_tensor_once_another_has_started() {
     assert!(!learned.history.is_empty());
     assert_eq!(rig.start_another("next"), Outcome::Done);
     assert_eq!(forecast(&rig), wardround_plan::Forecast::with_clipping(learned.plan.clipping));
+}
+
+#[test]
+fn a_snapshots_lasting_ranges_are_the_roster_and_the_finished_studies_and_later_rounds_leave_them_alone() {
+    let lasting = |rig: &Rig| {
+        let snapshot = rig.ledger.to_snapshot();
+        Vec::from_iter(rig.ledger.lasting_ranges().into_iter().map(|range| snapshot[range].to_vec()))
+    };
+    let mut rig = stroke_after_sepsis();
+    let before = lasting(&rig);
+    let [roster, finished] = [encode(rig.ledger.roster()), encode(study(&rig, "sepsis"))];
+    assert_eq!(before, [roster, finished]);
+    save_a_version(&mut rig);
+    assert_eq!(lasting(&rig), before);
 }
 
 #[test]

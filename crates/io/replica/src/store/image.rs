@@ -6,6 +6,7 @@ use std::ops::RangeBounds;
 use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 
+use super::shelf::Shelved;
 use crate::Members;
 use crate::types::{Entry, LogId, Snapshot, Vote, term_of, weight_bytes};
 
@@ -23,6 +24,8 @@ pub(super) struct Image {
     /// Those of `entries` that change the members, since they are asked for at each write.
     memberships: BTreeMap<u64, Members>,
     snapshot: Option<Snapshot>,
+    /// The part of that snapshot which belongs on a shelf.
+    pub shelved: Option<Shelved>,
     written_head: Head,
     /// Entries from this index on were added or removed.
     changed_from: Option<u64>,
@@ -47,6 +50,8 @@ pub(super) struct Changes {
     pub before: Option<LogId>,
     pub entries: Vec<Entry>,
     pub snapshot: Option<Snapshot>,
+    /// Only a purge uses a shelf.
+    pub shelved: Option<Shelved>,
     pub position: Position,
     pub members: Option<Members>,
 }
@@ -131,14 +136,14 @@ impl Image {
                 .map(|entry| entry.log_id.index)
         });
         stale.into_iter().for_each(|index| self.truncate_from(index));
-        self.keep_own_snapshot(snapshot);
+        self.keep_own_snapshot(snapshot, None);
         self.snapshot_changed = true;
     }
 
     /// A snapshot that was slow to build must not replace a later one from the leader.
-    pub fn keep_own_snapshot(&mut self, snapshot: Snapshot) {
+    pub fn keep_own_snapshot(&mut self, snapshot: Snapshot, shelved: Option<Shelved>) {
         if self.snapshot.is_none() || snapshot.meta.last_log_id > self.covered() {
-            self.snapshot = Some(snapshot);
+            (self.snapshot, self.shelved) = (Some(snapshot), shelved);
         }
     }
 
@@ -161,6 +166,7 @@ impl Image {
             before: entries.first().and_then(|first| self.id_before(first.log_id.index)),
             entries,
             snapshot: std::mem::take(&mut self.snapshot_changed).then(|| self.snapshot()).flatten(),
+            shelved: self.shelved.clone().filter(|_| purges),
             position: self.position(),
             members: self.members(),
         }

@@ -17,11 +17,13 @@ mod replay;
 #[cfg(test)]
 mod samples;
 mod seal;
+mod shelf;
 #[cfg(test)]
 mod tests;
 mod witness;
 
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
@@ -37,6 +39,7 @@ use self::file::{LogFile, storage_error};
 pub(crate) use self::image::Position;
 use self::image::{Changes, Image};
 pub use self::mend::{Mending, mend_logs};
+use self::shelf::Shelved;
 #[cfg(test)]
 pub(crate) use self::witness::Note;
 pub(crate) use self::witness::{Claim, Fingerprint, Witness};
@@ -245,8 +248,15 @@ impl LogStore {
     }
 
     /// Keeps a snapshot of this node's own machine. The log can rebuild it, so it is written only with the purge.
-    pub fn keep_own_snapshot(&self, snapshot: Snapshot) {
-        self.state().image.keep_own_snapshot(snapshot);
+    /// The `lasting` ranges of its bytes go on a [shelf].
+    pub fn keep_own_snapshot(&self, snapshot: Snapshot, lasting: Vec<Range<usize>>) {
+        let shelved = Shelved::of(&snapshot.snapshot, lasting);
+        self.state().image.keep_own_snapshot(snapshot, shelved);
+    }
+
+    /// How much of the snapshot a purge need not write again, if it has not changed since the last.
+    pub fn shelved_bytes(&self) -> usize {
+        self.state().image.shelved.as_ref().map_or(0, Shelved::len)
     }
 
     pub fn drop_up_to(&self, last: LogId) {

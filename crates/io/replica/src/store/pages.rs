@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::mark::{Checksum, Mark};
 use super::record::Record;
 use super::seal::{PAGE_BYTES, seal, undecodable, unseal};
+use super::shelf::{Shelved, Shelves};
 use crate::codec::{decode, encode};
 
 /// How much of a record one page holds, beside its checksum and the other fields of a [`Part`].
@@ -17,12 +18,18 @@ const PART_BYTES: usize = 4000;
 
 /// A file's pages, with `None` for each that is damaged or unused. A file that is missing has none.
 #[derive(Default)]
-pub(super) struct Pages(Vec<Option<Page>>);
+pub(super) struct Pages {
+    pages: Vec<Option<Page>>,
+    /// Those of the file's folder.
+    pub shelves: Shelves,
+}
 
 #[derive(PartialEq, Serialize, Deserialize)]
 pub(super) enum Page {
     Mark(Mark),
     Part(Part),
+    /// A part of a record that lacks some of its snapshot, and is followed by the [`Shelved`] that says where that is.
+    ThinPart(Part),
 }
 
 /// One page's share of an encoded record.
@@ -40,12 +47,19 @@ pub(super) fn page_of(mark: Mark) -> io::Result<Vec<u8>> {
 }
 
 pub(super) fn pages_of(record: &Record) -> io::Result<Vec<u8>> {
-    let encoded = Bytes::from(encode(record)?);
+    let (encoded, page): (_, fn(Part) -> Page) = match record.shelved.as_ref().zip(record.snapshot.as_ref()) {
+        Some((shelved, (meta, snapshot))) => {
+            let thin = Record { snapshot: Some((meta.clone(), shelved.rest_of(snapshot))), ..record.clone() };
+            (encode(&(thin, shelved))?, Page::ThinPart)
+        }
+        None => (encode(record)?, Page::Part),
+    };
+    let encoded = Bytes::from(encoded);
     let (record, count) = (blake3::hash(&encoded).into(), encoded.len().div_ceil(PART_BYTES));
     let mut pages = Vec::with_capacity(count * PAGE_BYTES);
     for (number, share) in (0..).zip(encoded.chunks(PART_BYTES)) {
         let part = Part { record, number, count: count as u32, bytes: encoded.slice_ref(share) };
-        pages.extend(seal(&Page::Part(part))?);
+        pages.extend(seal(&page(part))?);
     }
     Ok(pages)
 }
@@ -55,7 +69,7 @@ impl Pages {
     pub fn parse(file: &[u8]) -> io::Result<Self> {
         let pages =
             file.chunks(PAGE_BYTES).map(|page| Ok(unseal(page)?.filter(|_| page.len() == PAGE_BYTES)));
-        pages.collect::<io::Result<_>>().map(Self)
+        Ok(Self { pages: pages.collect::<io::Result<_>>()?, shelves: Shelves::default() })
     }
 
     /// The mark in the first page, or else the one that follows the last record, however many records are lost.
@@ -67,7 +81,7 @@ impl Pages {
     pub fn mark_at(&self, at: usize) -> Option<Mark> {
         match self.page_at(at)? {
             Page::Mark(mark) => Some(*mark),
-            Page::Part(_) => None,
+            Page::Part(_) | Page::ThinPart(_) => None,
         }
     }
 
@@ -82,7 +96,14 @@ impl Pages {
             };
             encoded.extend_from_slice(&part.bytes);
         }
-        decode(&encoded).map(Some).map_err(undecodable)
+        if matches!(self.page_at(at), Some(Page::Part(_))) {
+            return decode(&encoded).map(Some).map_err(undecodable);
+        }
+        let (mut record, shelved): (Record, Shelved) = decode(&encoded).map_err(undecodable)?;
+        let Some((_, snapshot)) = &mut record.snapshot else { return Ok(None) };
+        let Some(whole) = self.shelves.complete(&shelved, snapshot) else { return Ok(None) };
+        (*snapshot, record.shelved) = (whole, Some(shelved));
+        Ok(Some(record))
     }
 
     /// Every record that [`Self::record_at`] finds.
@@ -98,17 +119,17 @@ impl Pages {
     }
 
     fn starts(&self) -> impl DoubleEndedIterator<Item = usize> {
-        (0..self.0.len()).map(|number| number * PAGE_BYTES)
+        (0..self.pages.len()).map(|number| number * PAGE_BYTES)
     }
 
     fn part_at(&self, at: usize) -> Option<&Part> {
         match self.page_at(at)? {
             Page::Mark(_) => None,
-            Page::Part(part) => Some(part),
+            Page::Part(part) | Page::ThinPart(part) => Some(part),
         }
     }
 
     fn page_at(&self, at: usize) -> Option<&Page> {
-        self.0.get(at / PAGE_BYTES)?.as_ref()
+        self.pages.get(at / PAGE_BYTES)?.as_ref()
     }
 }

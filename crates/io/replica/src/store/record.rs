@@ -4,6 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::image::{Changes, Head, Image};
+use super::shelf::Shelved;
 use crate::types::{Entry, LogId, Snapshot, SnapshotMeta};
 
 /// One write's [`Changes`], as they are stored.
@@ -15,18 +16,28 @@ pub(super) struct Record {
     pub before: Option<LogId>,
     pub entries: Vec<Entry>,
     pub snapshot: Option<(SnapshotMeta, Bytes)>,
+    /// The part of the snapshot that the record's pages leave out.
+    #[serde(skip)]
+    pub shelved: Option<Shelved>,
 }
 
 impl Record {
     pub fn of(changes: &Changes) -> Self {
         let snapshot = changes.snapshot.clone().map(|Snapshot { meta, snapshot }| (meta, snapshot));
         let Changes { head, from, before, .. } = *changes;
-        Self { head, from, before, entries: changes.entries.clone(), snapshot }
+        Self {
+            head,
+            from,
+            before,
+            entries: changes.entries.clone(),
+            snapshot,
+            shelved: changes.shelved.clone(),
+        }
     }
 
     /// A record that holds a whole log.
     pub fn whole(head: Head, snapshot: Option<(SnapshotMeta, Bytes)>, entries: Vec<Entry>) -> Self {
-        Self { head, from: Some(0), before: head.purged, entries, snapshot }
+        Self { head, from: Some(0), before: head.purged, entries, snapshot, shelved: None }
     }
 
     pub fn apply_to(self, image: &mut Image) {

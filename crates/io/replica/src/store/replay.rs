@@ -7,6 +7,7 @@
 
 use std::io::{self, ErrorKind};
 
+use bytes::Bytes;
 use wardround_disk::Disk;
 
 use super::image::Image;
@@ -14,6 +15,7 @@ use super::mark::{Mark, Tally};
 use super::pages::{Pages, pages_of};
 use super::record::Record;
 use super::seal::PAGE_BYTES;
+use super::shelf::{Shelved, Shelves};
 
 /// A log's two files.
 #[derive(Default)]
@@ -26,19 +28,30 @@ pub(super) struct WholeLog {
     pub records: Vec<u8>,
     pub tally: Tally,
     pub image: Image,
+    /// The shelf that the first record needs, and the snapshot that it is taken from.
+    pub shelf: Option<(Shelved, Bytes)>,
 }
 
 impl Pair {
     /// `None` if both files are missing. A bad sector shows as an error, which is passed over if the other file is whole.
     pub fn read(disk: &Disk, names: [&str; 2]) -> io::Result<Option<Self>> {
+        let shelves = Shelves::read(disk)?;
+        let with_shelves = |mut pages: Pages| {
+            pages.shelves = shelves.clone();
+            Some(pages)
+        };
         let [first, second] = names.map(|name| match disk.read(name) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            read => Pages::parse(&read?).map(Some),
+            read => Pages::parse(&read?).map(with_shelves),
         });
         let is_whole = |file| replay_to_mark(file, file).map(|log| log.is_some());
         let files = match [&first, &second] {
-            [Err(_), Ok(Some(file))] if is_whole(file)? => [Some(good_pages(disk, names[0])?), second?],
-            [Ok(Some(file)), Err(_)] if is_whole(file)? => [first?, Some(good_pages(disk, names[1])?)],
+            [Err(_), Ok(Some(file))] if is_whole(file)? => {
+                [with_shelves(good_pages(disk, names[0])?), second?]
+            }
+            [Ok(Some(file)), Err(_)] if is_whole(file)? => {
+                [first?, with_shelves(good_pages(disk, names[1])?)]
+            }
             _ => [first?, second?],
         };
         Ok(files.iter().any(Option::is_some).then(|| Self(files.map(Option::unwrap_or_default))))
@@ -102,6 +115,9 @@ impl WholeLog {
         let pages = pages_of(&record)?;
         self.tally.add(&record, pages.len())?;
         self.records.extend(pages);
+        if let (Some(shelved), Some((_, snapshot))) = (&record.shelved, &record.snapshot) {
+            self.shelf = Some((shelved.clone(), snapshot.clone()));
+        }
         record.apply_to(&mut self.image);
         Ok(())
     }

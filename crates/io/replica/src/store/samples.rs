@@ -8,6 +8,7 @@ use wardround_samples::{Samples, assert_every_type_is_sampled};
 use super::Note;
 use super::pages::Page;
 use super::record::Record;
+use super::shelf::Shelved;
 use crate::peers::incarnations::Incarnations;
 use crate::peers::wire::{Reply, Request};
 
@@ -25,6 +26,7 @@ fn samples() {
         .binary::<Incarnations>("Incarnations")
         .binary::<Note>("Note")
         .binary::<Page>("Page")
+        .binary::<Shelved>("Shelved")
         .check();
     // The coordinator stores and sends the milestones, so its samples have them.
     assert_every_type_is_sampled(&[messages, records], &["io/replica"], &["replica::admission::milestone::"]);

@@ -72,7 +72,7 @@ impl Shares {
         // unchecked message for a malformed one.
         let needed =
             if matches!(message, SiteMessage::LockedRelease(_)) { Stage::Upload } else { Stage::Deal };
-        if !self.log.ledger().studies().cursors().is_past(round, needed) {
+        if !self.log.ledger().studies().is_past(round, needed) {
             return Err(io::Error::other("this node has not got that far in the round yet"));
         }
         Ok(self.of_cohort(round).await?.map(|shares| shares.check(message)).unwrap_or_default())

@@ -35,7 +35,7 @@ const IN_A_STATE_FOLDER: [&str; 11] = [
     "step",
     "uploads-paid-#",
 ];
-const IN_A_DATA_FOLDER: [&str; 22] = [
+const IN_A_DATA_FOLDER: [&str; 24] = [
     ".lock",
     "audit/audit.index",
     "audit/audit.jsonl",
@@ -50,6 +50,8 @@ const IN_A_DATA_FOLDER: [&str; 22] = [
     "log/incarnations",
     "log/log.wal",
     "log/log.wal.copy",
+    "log/log.wal.shelf-#",
+    "log/log.wal.shelf-#.copy",
     "log/log.wal.unfinished",
     "models/#",
     "models/#.draft",

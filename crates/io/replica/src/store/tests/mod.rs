@@ -1,4 +1,5 @@
 mod repair;
+mod shelf;
 
 use std::path::Path;
 
@@ -296,7 +297,7 @@ async fn write_each_kind(disk: Disk, allowed: &mut Vec<blake3::Hash>) -> io::Res
             store.append((5..18).map(|index| entry(2, index)));
         },
         |store| {
-            store.keep_own_snapshot(snapshot(7));
+            store.keep_own_snapshot(snapshot(7), Vec::new());
             store.drop_up_to(LogId::new_term_index(2, 7));
         },
         |store| store.append((18..30).map(|index| entry(2, index))),
