@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::fixed_bytes::fixed_bytes;
-use crate::{Digest, codec};
+use crate::{Digest, codec, passes};
 
 /// Something that can be signed.
 pub trait Statement: Serialize {
@@ -99,9 +99,13 @@ impl SigningKey {
 
 impl PublicKey {
     pub(crate) fn verify_bytes(&self, bytes: &[u8], signature: &Signature) -> Result<(), BadSignature> {
-        ed25519_dalek::VerifyingKey::from_bytes(&self.0)
-            .and_then(|key| key.verify_strict(bytes, &ed25519_dalek::Signature::from_bytes(&signature.0)))
-            .map_err(|_| BadSignature)
+        let holds = || {
+            ed25519_dalek::VerifyingKey::from_bytes(&self.0)
+                .and_then(|key| key.verify_strict(bytes, &ed25519_dalek::Signature::from_bytes(&signature.0)))
+                .is_ok()
+        };
+        let inputs = Digest::of_value("wardround checked signature v1", &(self, signature, bytes));
+        passes(inputs, holds).then_some(()).ok_or(BadSignature)
     }
 }
 

@@ -349,7 +349,9 @@ impl Dealing {
     }
 
     pub fn owns_mask_key(&self) -> bool {
-        self.mask_key.is_owned(self.binding().as_bytes(), &self.possession)
+        let (key, binding, proof) = (&self.mask_key, self.binding(), &self.possession);
+        let inputs = Digest::of_value("wardround checked possession v1", &(key, binding, proof));
+        wardround_identity::passes(inputs, || key.is_owned(binding.as_bytes(), proof))
     }
 }
 

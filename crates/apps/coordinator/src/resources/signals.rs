@@ -27,6 +27,9 @@ pub struct StudySignals {
     keeping: watch::Sender<Keeping>,
     share_files: watch::Sender<ShareFiles>,
     milestones: watch::Sender<Milestone>,
+    /// While the leader commits a quick round's last shares: the ledger as they will leave it. The log has opened that sum
+    /// already, so its unmasking need not wait.
+    pub foreseen: watch::Sender<Option<Arc<Ledger>>>,
 }
 
 /// The state of the open round's batches, on which the nodes that store them wait.
@@ -147,8 +150,8 @@ impl StudySignals {
     }
 
     fn new(study: Digest) -> Arc<Self> {
-        let (changes, keeping, share_files, milestones) = Default::default();
-        Arc::new(Self { study, changes, keeping, share_files, milestones })
+        let (changes, keeping, share_files, milestones, foreseen) = Default::default();
+        Arc::new(Self { study, changes, keeping, share_files, milestones, foreseen })
     }
 
     fn announce(&self, ledger: &Ledger, study: &Study) {

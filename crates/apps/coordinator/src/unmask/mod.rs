@@ -91,6 +91,19 @@ impl RangeUnmasker {
         error!("a node has miscomputed the sum of round {}; check the nodes' memory: {fault}", round.number);
     }
 
+    /// Waits until this node, as the leader, is committing the last shares of the pass.
+    async fn foreseen(&self, round: RoundId, pass: Pass) -> Unmasking {
+        let mut ledgers = self.log.signals().of(round.study).await.foreseen.subscribe();
+        loop {
+            let ledger = ledgers.borrow_and_update().clone();
+            let unmasking = ledger.and_then(|it| it.studies().get(round.study)?.unmasking_after(pass));
+            if let Some(unmasking) = unmasking.filter(|it| it.round == round.number) {
+                return unmasking;
+            }
+            _ = ledgers.changed().await;
+        }
+    }
+
     /// Waits until `look` finds something in the study while this round is under way.
     async fn until<T>(&self, round: RoundId, look: impl Fn(&Study) -> Option<T>) -> T {
         let mut changes = self.log.signals().of(round.study).await.changes();
@@ -111,7 +124,11 @@ impl SealedSum {
     /// Waits for the shares of a pass, and rebuilds its masks.
     pub async fn shares(&self, pass: Pass) -> Result<Arc<Shares>, Decision> {
         let rebuild = async || {
-            let unmasking = self.node.until(self.round, |study| study.unmasking_after(pass)).await;
+            let unmasking = tokio::select! {
+                biased;
+                logged = self.node.until(self.round, |study| study.unmasking_after(pass)) => logged,
+                foreseen = self.node.foreseen(self.round, pass) => foreseen,
+            };
             blocking(move || Ok(Arc::new(Shares { masks: unmasking.masks(pass)?, unmasking }))).await
         };
         self.passes[pass as usize].get_or_init(rebuild).await.clone()

@@ -80,7 +80,8 @@ impl Gatherer {
                 continue;
             }
             commands.extend(self.opening_after(round, &commands).await);
-            match self.log.propose_all(commands).await {
+            let proposing = self.log.propose_all(commands.clone());
+            match self.foreseeing(round, commands, proposing).await {
                 Ok(outcomes) => {
                     callers.into_iter().zip(outcomes).for_each(|(caller, it)| _ = caller.send(Ok(it)))
                 }

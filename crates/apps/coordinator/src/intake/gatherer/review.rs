@@ -1,10 +1,14 @@
-//! Reviews a quick round's size reports before the shares that open them are committed, so that one entry has both.
+//! Uses a quick round's shares before they are committed.
 //!
-//! The verdict depends only on the sealed sum. Any other than to open it is left to the leader's usual review.
+//! The size reports are reviewed first, so that one entry has both their shares and the verdict. That depends only on the
+//! sealed sum. Any other than to open it is left to the leader's usual review. The last shares are committed while the sum
+//! is unmasked.
+
+use std::pin::pin;
 
 use wardround_ledger::{Command, Decision, Unmasking};
 use wardround_net::blocking;
-use wardround_protocol::{RoundId, Stage, UploadFormat};
+use wardround_protocol::{RoundId, SiteMessage, Stage, UploadFormat};
 use wardround_secagg::Pass;
 
 use super::Gatherer;
@@ -13,6 +17,32 @@ use crate::peers::WantedSum;
 use crate::store::copies::uses_the_log;
 
 impl Gatherer {
+    /// Waits for the commit of these answers. If they may be the round's last, it shows the leader their effect meanwhile.
+    pub(super) async fn foreseeing<T>(
+        &self,
+        round: RoundId,
+        answers: Vec<Command>,
+        commit: impl Future<Output = T>,
+    ) -> T {
+        let is_plain = |it: &Command| matches!(it, Command::Site { message: SiteMessage::Release(_), .. });
+        let is_opened = self.log.ledger().open_round(round).is_some_and(|it| it.stage() == Stage::Unmask);
+        let leads = self.log.raft_status().borrow().is_leader;
+        if !(is_opened && leads && answers.iter().all(is_plain) && uses_the_log(&self.log, round)) {
+            return commit.await;
+        }
+        let (signals, log, mut commit) =
+            (self.log.signals().of(round.study).await, self.log.clone(), pin!(commit));
+        let ledger = tokio::select! {
+            biased;
+            outcome = &mut commit => return outcome,
+            ledger = blocking(move || log.ledger_after(answers)) => ledger,
+        };
+        signals.foreseen.send_replace(Some(ledger.into()));
+        let outcome = commit.await;
+        signals.foreseen.send_replace(None);
+        outcome
+    }
+
     /// The decision to open the round's sum, if these answers complete its first pass and the reports allow it.
     pub(super) async fn opening_after(&self, round: RoundId, answers: &[Command]) -> Option<Command> {
         let stage = self.log.ledger().open_round(round)?.stage();
