@@ -8,7 +8,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
-use rayon::{ThreadBuilder, ThreadPoolBuilder};
+use parking_lot::Mutex;
+use rayon::{ThreadBuilder, ThreadPool, ThreadPoolBuilder};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::Semaphore;
 use wardround_threads::{blocking, is_simulated};
@@ -30,10 +31,7 @@ pub(crate) struct Workers {
 impl Workers {
     /// Runs `work`, which commits to or proves so many values.
     pub async fn prove<T: Send + 'static>(self, values: u64, work: impl FnOnce() -> T + Send + 'static) -> T {
-        let count = || {
-            let spent = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
-            PROVING_NANOSECONDS.fetch_add(spent.as_nanos() as u64, Relaxed);
-        };
+        let count = |spent: Duration| _ = PROVING_NANOSECONDS.fetch_add(spent.as_nanos() as u64, Relaxed);
         run(self, values, PROVING_NICENESS, work, count).await
     }
 
@@ -43,7 +41,7 @@ impl Workers {
         values: u64,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        run(self, values, ENCODING_NICENESS, work, || {}).await
+        run(self, values, ENCODING_NICENESS, work, drop).await
     }
 }
 
@@ -64,40 +62,70 @@ const PROVING_NICENESS: i32 = 10;
 /// The link is idle until the words are made, whereas a proof has the whole upload's time. So such a thread gets five times
 /// as much as another agent's proof, and half as much as an ordinary one. See `journal/tuning-large-rounds.md`.
 const ENCODING_NICENESS: i32 = 3;
+const MOST_SPARE_THREADS: usize = 4;
+const HAS_THREADS: &str = "the system can start threads";
 
 static CORES: LazyLock<usize> = LazyLock::new(|| thread::available_parallelism().map_or(1, usize::from));
 /// Bounds the threads of large jobs, in a simulator that runs hundreds of agents in one process.
 static LARGE_JOBS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(2 * *CORES));
+/// Pools of one thread each, which wait for the next small job.
+static SPARE_THREADS: Mutex<Vec<ThreadPool>> = Mutex::new(Vec::new());
 static PROVING_NANOSECONDS: AtomicU64 = AtomicU64::new(0);
 
-/// Each of the job's threads calls `at_exit` as it ends.
+/// Each of the job's threads gives `count` its processor time.
 async fn run<T: Send + 'static>(
     workers: Workers,
     values: u64,
     niceness: i32,
     work: impl FnOnce() -> T + Send + 'static,
-    at_exit: fn(),
+    count: fn(Duration),
 ) -> T {
     if is_simulated() {
         return blocking(work).await;
     }
     let threads = threads_for(values);
-    let is_large = threads > 1 && values >= 2 * VALUES_PER_THREAD;
-    let permits = if threads > 1 { LARGE_JOBS.acquire_many(threads as u32).await.ok() } else { None };
+    if threads == 1 {
+        return blocking(move || on_a_spare_thread(work, count)).await;
+    }
+    let is_large = values >= 2 * VALUES_PER_THREAD;
+    let permits = LARGE_JOBS.acquire_many(threads as u32).await;
     let each_thread = move |thread: ThreadBuilder| {
         // On other systems this would lower the priority of the whole process.
         if cfg!(target_os = "linux") && is_large && !workers.keep_priority {
             _ = rustix::process::nice(niceness);
         }
         thread.run();
-        at_exit();
+        count(time_of_this_thread());
     };
     blocking(move || {
         let _permits = permits;
-        let builder = ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "prover".into());
-        builder.build_scoped(each_thread, |pool| pool.install(work)).expect("the system can start threads")
+        pool_of(threads).build_scoped(each_thread, |pool| pool.install(work)).expect(HAS_THREADS)
     })
     .await
+}
+
+/// A small round has four jobs, and starting a thread with its fresh pages takes longer than two of them do.
+fn on_a_spare_thread<T: Send>(work: impl FnOnce() -> T + Send, count: fn(Duration)) -> T {
+    let spare = SPARE_THREADS.lock().pop();
+    let pool = spare.unwrap_or_else(|| pool_of(1).build().expect(HAS_THREADS));
+    let done = pool.install(|| {
+        let (before, done) = (time_of_this_thread(), work());
+        count(time_of_this_thread().saturating_sub(before));
+        done
+    });
+    let mut spares = SPARE_THREADS.lock();
+    if spares.len() < MOST_SPARE_THREADS {
+        spares.push(pool);
+    }
+    done
+}
+
+fn pool_of(threads: usize) -> ThreadPoolBuilder {
+    ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "prover".into())
+}
+
+fn time_of_this_thread() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
 }
 
 #[cfg(test)]

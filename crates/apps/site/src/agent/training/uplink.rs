@@ -34,6 +34,8 @@ struct Learned {
     speed: Option<Speed>,
     /// How many uploads are left before the next speed test.
     uploads_until_test: u32,
+    /// When the last test was made, unless an upload has missed its round since.
+    tested_at: Option<Instant>,
     last_upload_bytes: Option<u64>,
     last_proof: Option<Duration>,
     last_transfers: Option<Duration>,
@@ -52,6 +54,9 @@ const MODEL_PER_TEST: u64 = 32;
 const LEAST_TEST_BYTES: u64 = 32 << 10;
 /// Links change, so the test is repeated. It then adds less than 1% to what a site sends.
 const UPLOADS_PER_TEST: u32 = 4;
+/// Beside uploads that are little longer than the shortest test, it would add far more. It then also waits for this long.
+const TIME_BETWEEN_TESTS: Duration = Duration::from_secs(60);
+const SHORT_UPLOAD_BYTES: u64 = 4 * LEAST_TEST_BYTES;
 /// The processor time that a proof is taken to need for each value, until the site has timed one. It suits a processor
 /// with AVX2, and includes the tables that a process makes once.
 const FIRST_PROOF_PER_VALUE: Duration = Duration::from_nanos(400);
@@ -91,7 +96,10 @@ impl Uplink {
     }
 
     pub fn is_test_due(&self) -> bool {
-        self.0.lock().uploads_until_test == 0
+        let Learned { uploads_until_test, tested_at, last_upload_bytes, .. } = *self.0.lock();
+        let is_too_soon = last_upload_bytes.is_some_and(|bytes| bytes < SHORT_UPLOAD_BYTES)
+            && tested_at.is_some_and(|at| at.elapsed() < TIME_BETWEEN_TESTS);
+        uploads_until_test == 0 && !is_too_soon
     }
 
     pub async fn test(&self, nodes: &Nodes<impl Link>, model_bytes: u64) -> Result<(), Stopped> {
@@ -117,6 +125,7 @@ impl Uplink {
     fn note_test(&self, speed: Speed) {
         let learned = &mut *self.0.lock();
         (learned.speed, learned.uploads_until_test) = (Some(speed), UPLOADS_PER_TEST);
+        learned.tested_at = Some(Instant::now());
     }
 
     fn note_upload(&self, bytes: u64, took: Duration, has_arrived: bool) {
@@ -124,6 +133,7 @@ impl Uplink {
         // An upload that missed its round may mean that the link has become slower.
         learned.uploads_until_test =
             if has_arrived { learned.uploads_until_test.saturating_sub(1) } else { 0 };
+        learned.tested_at = learned.tested_at.filter(|_| has_arrived);
         if has_arrived && learned.speed.is_none_or(|speed| took < speed.time_for(bytes)) {
             let seconds_per_byte = took.as_secs_f64() / bytes.max(1) as f64;
             learned.speed = Some(Speed { latency: Duration::ZERO, seconds_per_byte });
@@ -187,6 +197,18 @@ mod tests {
         uplink.note_upload(8000, SECOND, false);
         assert!(uplink.is_test_due());
         assert_eq!(uplink.time_for(8000), Some(9 * SECOND));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn short_uploads_call_for_a_new_test_only_once_a_minute() {
+        for (bytes, is_due_at_once) in [(45_000, false), (450_000, true)] {
+            let uplink = tested();
+            uplink.note_upload_bytes(bytes);
+            (0..UPLOADS_PER_TEST).for_each(|_| uplink.note_upload(bytes, SECOND, true));
+            assert_eq!(uplink.is_test_due(), is_due_at_once);
+            tokio::time::advance(60 * SECOND).await;
+            assert!(uplink.is_test_due());
+        }
     }
 
     #[test]
