@@ -175,6 +175,10 @@ impl<L: Link> Link for Recorded<L> {
         self.activity.note_verdict(upload.body.round, self.link.offer(upload).await)
     }
 
+    fn may_skip_offer(&self, upload: &Signed<Upload>) -> bool {
+        self.link.may_skip_offer(upload)
+    }
+
     async fn upload(&self, query: UploadQuery, rest: UploadPieces) -> Result<Offer, Error> {
         let mut meter = Meter { activity: self.activity.clone(), round: query.round, bytes: 0 };
         let rest = rest.inspect_ok(move |piece| meter.add(piece.len())).boxed();

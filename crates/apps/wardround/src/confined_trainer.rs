@@ -3,6 +3,7 @@
 use anyhow::Result;
 use tracing::{info, warn};
 use wardround_client::Node;
+use wardround_identity::Name;
 use wardround_site::studies::{Host, Recipe, Started};
 use wardround_trainer::{ChildTrainer, Timeouts};
 
@@ -40,7 +41,7 @@ impl Host for ThisMachine {
         trainer.kill().await;
     }
 
-    fn link(&self, node: Node) -> Node {
+    fn link(&self, node: Node, _: Option<&Name>) -> Node {
         node
     }
 }

@@ -69,16 +69,16 @@ struct Setting {
 
 pub async fn serve<H: Host>(hospital: Arc<Hospital<H>>) -> Result<()> {
     let Options { kit: kit_dir, state, longest_poll, .. } = &hospital.options;
-    let (kit, policy) = (Kit::load(kit_dir)?, Policy::in_kit(kit_dir)?);
+    let (kit, policy) = (hospital.host.load_kit(kit_dir, None)?, Policy::in_kit(kit_dir)?);
     wardround_disk::create_folder(state)?;
-    let links = Node::distinct(&kit).into_iter().map(|node| hospital.host.link(node)).collect();
+    let links = Node::distinct(&kit).into_iter().map(|node| hospital.host.link(node, None)).collect();
     let nodes = Nodes::new(&kit, links).ok_or(Stopped::NoNodes)?.with_longest_hold(*longest_poll);
     let mut all = All {
         seats: Seats::new(policy.max_trainers),
         tasks: JoinSet::new(),
         running: HashMap::new(),
         resting: BTreeMap::new(),
-        client: client(&hospital.options)?,
+        client: client(&kit),
         asked: None,
         hospital: hospital.clone(),
     };
@@ -218,8 +218,8 @@ impl<H: Host> All<H> {
             Err(error) => debug!(%error, "cannot ask which studies are running"),
         }
         // The kit may have a newer certificate, and a restored cluster may lack what this client has seen.
-        if let Ok(fresh) = client(options) {
-            self.client = fresh;
+        if let Ok(kit) = self.hospital.host.load_kit(&options.kit, None) {
+            self.client = client(&kit);
         }
         Ok(Vec::new())
     }
@@ -293,6 +293,7 @@ impl<H: Host> All<H> {
             self.hospital.failures.clear(&study);
             return info!(%study, "the approval was withdrawn or replaced, so the work under it has stopped");
         }
+        self.hospital.host.note_failure(&study, &error);
         let may_be_mended = matches!(
             error.downcast_ref(),
             Some(StartFailure::MissingPackage | StartFailure::File | StartFailure::ChangedCode)
@@ -311,11 +312,11 @@ impl<H: Host> All<H> {
 
 /// There are none if the cluster does not answer.
 pub async fn finished_studies(options: &Options) -> Vec<Name> {
-    let Ok(client) = client(options) else { return Vec::new() };
-    let studies = client.with_timeout(Duration::ZERO).studies().await.unwrap_or_default();
+    let Ok(kit) = Kit::load(&options.kit) else { return Vec::new() };
+    let studies = client(&kit).with_timeout(Duration::ZERO).studies().await.unwrap_or_default();
     studies.into_iter().filter(|it| it.finished).filter_map(|it| it.study).collect()
 }
 
-fn client(options: &Options) -> Result<Client> {
-    Ok(Client::new(&Kit::load(&options.kit)?).with_timeout(LONGEST_ANSWER))
+fn client(kit: &Kit) -> Client {
+    Client::new(kit).with_timeout(LONGEST_ANSWER)
 }

@@ -5,7 +5,7 @@
 //! `managed_trainer` starts and stops it. `signed_code` has what a trainer needs if the charter names it.
 //! `place` finds a study's state folder, and `listed_folders` is the kit's record
 //! of those. `failures` tells the coordinator why a study cannot start, and `adoption` approves leads' studies.
-//! Processes and connections come from a [`Host`], so
+//! `pacing` shares the hospital's link among the studies. Processes and connections come from a [`Host`], so
 //! that a simulator can supply its own.
 
 mod adoption;
@@ -20,6 +20,7 @@ mod left;
 pub mod listed_folders;
 mod managed_trainer;
 mod one;
+mod pacing;
 mod place;
 mod recipe;
 mod seats;

@@ -15,13 +15,14 @@ use tracing::{info, warn};
 use wardround_disk::Disk;
 use wardround_identity::{Approval, Approvals, Kit, Name, Role};
 use wardround_net::blocking;
-use wardround_protocol::Charter;
+use wardround_protocol::{Charter, Timing};
 
 use super::failures::Failures;
 use super::given_models::GivenModels;
 use super::host::Host;
 use super::listed_folders::{self, StateFolder};
 use super::managed_trainer::{LOOK_EVERY, ManagedTrainer, Reporting};
+use super::pacing::{Pacer, Pacing};
 use super::recipe::{Given, Recipe};
 use super::seats::Seats;
 use super::spent_by_the_log::charge_forgotten_uploads;
@@ -50,6 +51,7 @@ pub struct Hospital<H> {
     pub options: Options,
     pub host: Arc<H>,
     pub failures: Failures,
+    pacer: Arc<Pacer>,
     site: Name,
 }
 
@@ -83,7 +85,8 @@ impl<H: Host> Hospital<H> {
         ensure!(kit.role() == Role::Site, Stopped::NotASite(kit.role()));
         options.vitals.change(|now| now.membership_ends = Some(kit.membership().body.not_after));
         let failures = Failures::new(&options.kit);
-        Ok(Self { options, failures, host: Arc::new(host), site: kit.name() })
+        let pacer = Pacer::new(Timing::of(&kit)).into();
+        Ok(Self { options, failures, pacer, host: Arc::new(host), site: kit.name() })
     }
 
     /// Returns when the study ends, or when the site cannot go on in it.
@@ -224,10 +227,16 @@ impl<H: Host> Hospital<H> {
         trainer: ManagedTrainer<H>,
         stop: CancellationToken,
     ) -> Result<()> {
-        let (kit_dir, disk) = (approval.kit(), Disk::open(folder)?);
-        let (kit, activity) = (Kit::load(kit_dir)?, Activity::open(folder, vitals.clone())?);
+        let (kit_dir, study, (disk, storage)) =
+            (approval.kit(), Some(&approval.study), self.host.open_state(folder)?);
+        let (kit, activity) = (self.host.load_kit(kit_dir, study)?, Activity::open(folder, vitals.clone())?);
+        let pacing = Pacing::new(self.pacer.clone());
         let agent = Agent::new(kit.clone(), approval.clone(), disk, trainer)
-            .map_links(|node| activity.watch(self.host.link(node)))
+            .map_links(|node| {
+                let id = node.id();
+                pacing.pace(activity.watch(self.host.link(node, study)), id)
+            })
+            .with_storage(storage)
             .with_policy(policy.clone())
             .with_trainer_of(charter.clone())
             .only_in_series(series.clone())
