@@ -35,7 +35,17 @@ pub struct Welcome {
 /// From the runner to a host.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Order {
-    /// For the agent that this site runs for this study.
+    /// Start the site's agent, which works for these studies.
+    Start {
+        site: usize,
+        studies: Vec<usize>,
+    },
+    /// Drop it on the spot. A site with a process to itself is killed instead.
+    Stop {
+        site: usize,
+        studies: Vec<usize>,
+    },
+    /// For this site's work in this study.
     Site {
         study: usize,
         site: usize,
@@ -51,9 +61,6 @@ pub enum Order {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SiteOrder {
-    Start,
-    /// Drop the agent on the spot. A site with a process to itself is killed instead.
-    Stop,
     Play {
         round: u64,
         part: Part,

@@ -17,11 +17,13 @@ pub struct RunFolder {
     pub site_states: PathBuf,
     /// Which of the run's studies [`Self::world`], the models and the sites' states are of.
     pub study: usize,
+    /// Each site then runs one agent for all its studies, which has a subfolder for each.
+    pub has_several_studies: bool,
 }
 
 impl RunFolder {
     pub fn at(root: &Path) -> Self {
-        Self { root: root.into(), site_states: root.join("sites"), study: 0 }
+        Self { root: root.into(), site_states: root.join("sites"), study: 0, has_several_studies: false }
     }
 
     pub(crate) fn fresh(root: &Path) -> anyhow::Result<Self> {
@@ -91,7 +93,12 @@ impl RunFolder {
     }
 
     pub fn site_state(&self, site: &Name) -> PathBuf {
-        self.for_study_in(&self.site_states).join(site.as_str())
+        let state = self.hospital_state(site);
+        if self.has_several_studies { state.join(study_name(self.study).as_str()) } else { state }
+    }
+
+    pub fn hospital_state(&self, site: &Name) -> PathBuf {
+        self.site_states.join(site.as_str())
     }
 
     /// The first study's files lie in `folder` itself, and each further study has a subfolder.

@@ -38,11 +38,13 @@ pub use verdict::{
 ///
 /// `settings` are lines of `study.toml`, for trying other values than the defaults.
 pub async fn run(text: &str, settings: &str, folder: &Path, venue: Venue) -> anyhow::Result<Report> {
-    let agents: usize = scenario::Scenario::parse(text)?.studies().map(|it| it.study.enrolled).sum();
+    let scenario = scenario::Scenario::parse(text)?;
+    let agents: usize = scenario.studies().map(|it| it.study.enrolled).sum();
     let many_sites = agents > runner::MOST_PROCESSES;
     let settings =
         settings.parse().context("a setting is not a line of study.toml; write it as key=value")?;
     let mut folder = RunFolder::fresh(folder)?;
+    folder.has_several_studies = scenario.studies().count() > 1;
     // Thousands of hospitals do not share one disk's fsyncs.
     let in_memory = (many_sites && matches!(venue, Venue::Here(_)))
         .then(|| tempfile::tempdir_in("/dev/shm").ok())

@@ -8,19 +8,21 @@ use std::sync::atomic::AtomicU64;
 use bytes::Bytes;
 use tokio::sync::watch;
 use wardround_client::Error;
-use wardround_identity::{Certificate, Digest, Kit, Name, Signed, Time};
+use wardround_identity::{Approval, Approvals, Certificate, Digest, Kit, Name, Signed, Time};
 use wardround_model::Update;
 use wardround_proofs::Seeds;
 use wardround_protocol::Offer;
 use wardround_protocol::{Charter, Committee, Context, Keys, Placement, Refusal, Upload, UploadFormat};
 
 use super::Host;
+use super::last_mile::LastMile;
 use super::shape::Shape;
 use crate::control::{Point, SiteOrder};
 use crate::garbage::Signing;
-use crate::record::{Pending, Request};
+use crate::own_failures;
+use crate::record::{Fact, Pending, Request};
 use crate::scenario::{CredentialAction, GarbageKind};
-use crate::world::{Part, site_name};
+use crate::world::{Part, site_name, study_name};
 
 pub struct Actor {
     pub(super) host: Arc<Host>,
@@ -141,6 +143,32 @@ impl Actor {
         Self { host, site, name: site_name(site), state: watch::Sender::default() }
     }
 
+    /// The site's kit, which leads to the nodes over its own link for as long as that is kept.
+    pub(super) fn connect(&self) -> anyhow::Result<(Kit, Arc<LastMile>)> {
+        let mut kit = Kit::load(self.host.folder.kit(&self.name))?;
+        let last_mile = self.host.last_miles.connect(&self.host.world, self.site, &mut kit.nodes)?;
+        Ok((kit, last_mile))
+    }
+
+    /// Notes that an agent begins to work for this study with this kit.
+    pub(super) fn note_start(&self, kit: &Kit, last_mile: &LastMile) -> anyhow::Result<Approval> {
+        let approvals = Approvals::in_kit(self.host.folder.kit(&self.name));
+        let approval = approvals.choose(Some(&study_name(self.host.folder.study)))?;
+        self.state.send_modify(|state| {
+            (state.kit, state.backlog_us) = (Some(kit.clone()), last_mile.backlog_us.clone());
+            state.study = approval.charter;
+        });
+        Ok(approval)
+    }
+
+    pub(super) fn note_failure(&self, error: &anyhow::Error) {
+        if !own_failures::note_if_caused_by_shortage("a host of sites", error) {
+            self.host
+                .recorder
+                .note(Fact::Failed { party: self.name.to_string(), detail: format!("{error:#}") });
+        }
+    }
+
     pub fn obey(&self, order: SiteOrder) {
         self.state.send_modify(|state| match order {
             // A site that moves to the leader can hear its invitation twice, and must keep what it has made since.
@@ -164,7 +192,7 @@ impl Actor {
             SiteOrder::Silence(silent) => state.silent = silent,
             SiteOrder::DelayUpload { round } => state.delayed.push(round),
             SiteOrder::DeliverUpload { round } => state.delayed.retain(|delayed| *delayed != round),
-            SiteOrder::Start | SiteOrder::Stop | SiteOrder::Mischief(_) => {}
+            SiteOrder::Mischief(_) => {}
         });
     }
 

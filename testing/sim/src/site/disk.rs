@@ -8,6 +8,7 @@ use std::path::Path;
 
 use wardround_disk::Disk;
 use wardround_faulty_disk as faulty;
+use wardround_site::Storage;
 
 use crate::scenario::{Scenario, SiteAction};
 
@@ -17,6 +18,10 @@ const MOST_BYTES: usize = 1 << 30;
 /// Only a scenario with reboots pays for a disk that can lose power.
 pub fn open(scenario: &Scenario, state: &Path) -> io::Result<Disk> {
     if has_reboots(scenario) { faulty::open(state) } else { Disk::open(state) }
+}
+
+pub fn storage(scenario: &Scenario) -> Storage {
+    Storage { skips_writes: skips_writes(scenario), ..Storage::default() }
 }
 
 /// Whether the sites write neither their models nor their uploads. The report's notes say so.

@@ -3,6 +3,7 @@
 mod actor;
 mod disk;
 mod forge;
+mod hospital;
 mod inquest;
 mod last_mile;
 mod link;
@@ -24,8 +25,7 @@ use tokio::task::JoinHandle;
 use tokio_util::task::TaskTracker;
 use tracing::Instrument;
 use wardround_disk::Disk;
-use wardround_identity::{Approvals, Kit};
-use wardround_site::{Agent, Storage};
+use wardround_site::Agent;
 
 use self::actor::Actor;
 pub use self::disk::skips_writes;
@@ -35,9 +35,9 @@ use self::trainer::Sleeper;
 use crate::control::{Order, Point, SiteOrder, Word};
 use crate::folder::RunFolder;
 use crate::own_failures;
-use crate::record::{Fact, Recorder, json_line};
+use crate::record::{Recorder, json_line};
 use crate::usage::Usage;
-use crate::world::{Updates, World, study_name};
+use crate::world::{Updates, World};
 
 /// What the agents of one study in one process share.
 struct Host {
@@ -73,18 +73,25 @@ pub async fn host(
     let (mut actors, mut agents) = (BTreeMap::new(), BTreeMap::<_, JoinHandle<()>>::new());
     let mut orders = BufReader::new(orders).lines();
     while let Some(order) = orders.next_line().await? {
+        let mut actor = |study: usize, site| {
+            actors
+                .entry((study, site))
+                .or_insert_with(|| Arc::new(Actor::new(hosts[study].clone(), site)))
+                .clone()
+        };
         match serde_json::from_str(&order)? {
-            Order::Site { study, site, order } => {
-                let (host, key) = (&hosts[study], (study, site));
-                let actor =
-                    actors.entry(key).or_insert_with(|| Arc::new(Actor::new(host.clone(), site))).clone();
-                match order {
-                    SiteOrder::Start => _ = agents.insert(key, tokio::spawn(run_agent(actor))),
-                    SiteOrder::Stop => _ = tokio::spawn(stop_agent(actor, agents.remove(&key))),
-                    SiteOrder::Mischief(order) => _ = host.uploads.spawn(mischief::make(actor, order)),
-                    order => actor.obey(order),
-                }
+            Order::Start { site, studies } => {
+                let actors = studies.into_iter().map(|study| actor(study, site)).collect();
+                agents.insert(site, tokio::spawn(run_agent(actors)));
             }
+            Order::Stop { site, studies } => {
+                let actors = studies.into_iter().map(|study| actor(study, site)).collect();
+                tokio::spawn(stop_agent(actors, agents.remove(&site)));
+            }
+            Order::Site { study, site, order: SiteOrder::Mischief(order) } => {
+                hosts[study].uploads.spawn(mischief::make(actor(study, site), order));
+            }
+            Order::Site { study, site, order } => actor(study, site).obey(order),
             Order::Proceed { study, ask } => hosts[study].answer(ask),
             Order::Finish => {
                 agents.values().for_each(JoinHandle::abort);
@@ -99,6 +106,7 @@ pub async fn host(
 impl Host {
     fn for_each_study(folder: &RunFolder, voice: Voice) -> anyhow::Result<Vec<Arc<Self>>> {
         let (whole, to_runner) = (folder.whole_scenario()?, voice.clone());
+        let folder = RunFolder { has_several_studies: whole.studies().count() > 1, ..folder.clone() };
         let recorder = Recorder::new(move |entry| to_runner.say(&Word::Note(Box::new(entry))));
         let (last_miles, uploads, mut hosts) = (Arc::default(), TaskTracker::new(), Vec::<Arc<Self>>::new());
         for study in 0..whole.studies().count() {
@@ -146,37 +154,32 @@ impl Host {
     }
 }
 
-async fn run_agent(actor: Arc<Actor>) {
-    let host = &actor.host;
+/// `actors` are one site's, for each of its studies.
+async fn run_agent(actors: Vec<Arc<Actor>>) {
+    let (actor, host) = (&actors[0], &actors[0].host);
     let run = async {
-        let mut kit = Kit::load(host.folder.kit(&actor.name))?;
-        let last_mile = host.last_miles.connect(&host.world, actor.site, &mut kit.nodes)?;
-        actor.state.send_modify(|state| {
-            (state.kit, state.backlog_us) = (Some(kit.clone()), last_mile.backlog_us.clone())
-        });
-        let approval =
-            Approvals::in_kit(host.folder.kit(&actor.name)).choose(Some(&study_name(host.folder.study)))?;
-        actor.state.send_modify(|state| state.study = approval.charter);
-        let storage = Storage { skips_writes: skips_writes(&host.world.scenario), ..Storage::default() };
-        let agent =
-            Agent::new(kit, approval, host.open_disk(&actor)?, Sleeper(actor.clone())).with_storage(storage);
-        anyhow::Ok(agent.map_links(|node| Watched { node, actor: actor.clone() }).run().await?)
+        if host.folder.has_several_studies {
+            return hospital::serve(actors.clone()).await;
+        }
+        let (kit, last_mile) = actor.connect()?;
+        let approval = actor.note_start(&kit, &last_mile)?;
+        let agent = Agent::new(kit, approval, host.open_disk(actor)?, Sleeper(actor.clone()))
+            .with_storage(disk::storage(&host.world.scenario));
+        Ok(agent.map_links(|node| Watched { node, actor: actor.clone() }).run().await?)
     };
-    if let Err(error) =
-        run.instrument(tracing::info_span!("site", name = %actor.name, study = host.folder.study + 1)).await
-        && !own_failures::note_if_caused_by_shortage("a host of sites", &error)
-    {
-        host.recorder.note(Fact::Failed { party: actor.name.to_string(), detail: format!("{error:#}") });
+    if let Err(error) = run.instrument(tracing::info_span!("site", name = %actor.name)).await {
+        actor.note_failure(&error);
     }
 }
 
-async fn stop_agent(actor: Arc<Actor>, agent: Option<JoinHandle<()>>) {
+async fn stop_agent(actors: Vec<Arc<Actor>>, agent: Option<JoinHandle<()>>) {
     agent.iter().for_each(JoinHandle::abort);
-    // The folder stays locked until the agent's last write has returned.
-    while agent.as_ref().is_some_and(|agent| !agent.is_finished()) || actor.host.open_disk(&actor).is_err() {
+    // A folder stays locked until the agent's last write has returned.
+    let is_locked = |actor: &Arc<Actor>| actor.host.open_disk(actor).is_err();
+    while agent.as_ref().is_some_and(|agent| !agent.is_finished()) || actors.iter().any(is_locked) {
         tokio::time::sleep(Duration::from_millis(1)).await;
     }
-    actor.host.voice.say(&Word::Stopped);
+    actors[0].host.voice.say(&Word::Stopped);
 }
 
 impl Voice {

@@ -90,7 +90,7 @@ impl Sites {
         Ok((Self { stage, agents, hosts, down: BTreeMap::new(), asks, used: Usage::default() }, heard))
     }
 
-    /// Starts a site's agents, and its host if need be.
+    /// Starts a site's agent, and its host if need be.
     pub fn start(&mut self, site: usize) -> anyhow::Result<()> {
         let index = self.agents.host_of(site);
         if let Entry::Vacant(vacant) = self.hosts.entry(index) {
@@ -98,10 +98,8 @@ impl Sites {
             self.agents.orders.lock().insert(index, host.orders.clone());
         }
         self.down.entry(site).or_default();
-        for study in self.studies_of(site) {
-            self.agents.add_silences(study, site, 0);
-            self.agents.order(study, site, SiteOrder::Start);
-        }
+        self.studies_of(site).for_each(|study| self.agents.add_silences(study, site, 0));
+        self.agents.send(site, Order::Start { site, studies: self.studies_of(site).collect() });
         Ok(())
     }
 
@@ -128,9 +126,8 @@ impl Sites {
                 self.used += process.kill().await;
             }
         } else if let Some(host) = self.hosts.get(&self.agents.host_of(site)) {
-            let (mut stopped, all) =
-                (host.stopped.clone(), *host.stopped.borrow() + self.studies_of(site).count());
-            self.order_all(site, &SiteOrder::Stop);
+            let (mut stopped, all) = (host.stopped.clone(), *host.stopped.borrow() + 1);
+            self.agents.send(site, Order::Stop { site, studies: self.studies_of(site).collect() });
             stopped.wait_for(|&stopped| stopped >= all).await.context("a host of sites ended by itself")?;
         }
         Ok(())
@@ -218,8 +215,12 @@ impl Sites {
 
 impl Agents {
     pub fn order(&self, study: usize, site: usize, order: SiteOrder) {
+        self.send(site, Order::Site { study, site, order });
+    }
+
+    fn send(&self, site: usize, order: Order) {
         if let Some(host) = self.orders.lock().get(&self.host_of(site)) {
-            let _ = host.send(Order::Site { study, site, order });
+            let _ = host.send(order);
         }
     }
 
