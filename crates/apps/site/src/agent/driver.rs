@@ -230,8 +230,10 @@ impl<T: Trainer, L: Link> Driver<T, L> {
                 self.nodes.note_work(*round, Work::Trained);
             }
             let was_masked = matches!(input, Input::Masked(_));
-            let effects;
+            let mut effects;
             (site, effects) = self.step(site, input).await;
+            // A proof stays in memory until a later step, so it need not wait for this one's write to the disk.
+            effects.sort_by_key(|effect| !matches!(effect, Effect::Prove(_)));
             for effect in effects {
                 match effect {
                     Effect::Persist(_) if is_planted(Bug::UnsyncedWriteAhead) && was_masked => continue,
