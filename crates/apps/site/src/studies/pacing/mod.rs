@@ -1,7 +1,7 @@
 //! Lets the small messages of quick studies pass the large transfers of others, on the hospital's own link.
 //!
 //! While an agent is in a quick study, its other studies' uploads and downloads share the rates of one [`Pacer`]. That may
-//! hold a transfer back for a twentieth of its study's time box, and no longer. `journal/tiny-rounds.md` has the figures.
+//! hold a transfer back for a tenth of its study's time box, and no longer. `journal/tiny-rounds.md` has the figures.
 
 mod pacer;
 
@@ -49,6 +49,7 @@ struct Learned {
 struct Transfer {
     study: Arc<Pacing>,
     direction: Direction,
+    is_urgent: bool,
     /// For how much longer it may be held back.
     patience: Duration,
     /// How many bytes it has moved, and how many it may move without a further wait.
@@ -59,7 +60,7 @@ struct Transfer {
     tasks: JoinSet<()>,
 }
 
-const TIME_BOX_PER_PATIENCE: u32 = 20;
+const TIME_BOX_PER_PATIENCE: u32 = 10;
 /// So many bytes of each transfer count as a small message.
 const SMALL_BYTES: usize = 64 << 10;
 /// A node sends about this much of a download whether or not it is read, so it is paid for before the request.
@@ -84,6 +85,7 @@ impl<L: Link> Paced<L> {
         Transfer {
             study: self.study.clone(),
             direction,
+            is_urgent: is_quick,
             patience: if is_quick { Duration::ZERO } else { time_box / TIME_BOX_PER_PATIENCE },
             moved: 0,
             allowed: SMALL_BYTES,
@@ -114,6 +116,9 @@ impl Transfer {
         let most = if self.is_paced() { self.study.pacer.piece_bytes(self.direction) } else { usize::MAX };
         let piece = bytes.split_to(bytes.len().min(most.max(self.allowed - self.moved)));
         self.moved += piece.len();
+        if self.is_urgent {
+            self.study.pacer.note_urgent(self.direction, piece.len());
+        }
         self.allow(self.moved).await;
         if matches!(self.direction, Direction::Down) {
             self.study.learned.lock().last_download_bytes = self.moved;

@@ -83,6 +83,14 @@ impl Pacer {
         LEAST_PIECE_BYTES.max(bytes as usize)
     }
 
+    /// Counts bytes that never wait against the rate, so that large transfers give way to them at once.
+    pub fn note_urgent(&self, direction: Direction, bytes: usize) {
+        let (now, lane) = (Instant::now(), &mut self.state.lock().lanes[direction as usize]);
+        let paid_at = lane.free_at.max(now) + Duration::from_secs_f64(bytes as f64 / lane.bytes_per_s);
+        // The rate may be far below what the link carries, and only large transfers would raise it.
+        lane.free_at = lane.free_at.max(paid_at.min(now + self.timing.round_trip()));
+    }
+
     /// Waits for these bytes' turn, but for no longer than the transfer's `patience`, from which the wait is taken.
     pub async fn pass(&self, direction: Direction, bytes: usize, patience: &mut Duration) {
         let now = Instant::now();
@@ -188,6 +196,16 @@ mod tests {
             assert!(took < 30 * SECOND && wait < SECOND / 25, "{bytes_per_s} B/s: {took:?} and {wait:?}");
         }
         assert!(play(3.75e6, Duration::ZERO, Duration::ZERO).await.1 > 10 * SECOND);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_large_transfer_gives_way_to_urgent_bytes_but_for_at_most_a_round_trip() {
+        for (urgent_bytes, waits_ms) in [(0, 0), (20_000, 40), (20_000_000, 100)] {
+            let (pacer, began) = (Pacer::new(Timing::default()), Instant::now());
+            pacer.note_urgent(Direction::Up, urgent_bytes);
+            pacer.pass(Direction::Up, 1, &mut (60 * SECOND)).await;
+            assert_eq!(began.elapsed().as_millis(), waits_ms);
+        }
     }
 
     #[tokio::test(start_paused = true)]
