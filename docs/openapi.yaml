@@ -255,6 +255,9 @@ paths:
       summary: Offer a masked update
       tags: [site]
       x-roles: [site]
+      parameters:
+        - {name: proving, in: query, description: "Whether the site is still making its proof. A node that is short of memory takes proven uploads first.", schema: {type: boolean}}
+        - {name: link_ms, in: query, description: "How long the site's link needs for the upload. A slow one may begin before its team is ready.", schema: {$ref: "#/components/schemas/Count"}}
       requestBody: {description: "A `Signed<Upload>`.", content: {application/octet-stream: {}}}
       responses:
         "200":

@@ -170,9 +170,9 @@ impl<L: Link> Link for Recorded<L> {
         self.link.send(message).await
     }
 
-    async fn offer(&self, upload: &Signed<Upload>) -> Result<Offer, Error> {
+    async fn offer(&self, upload: &Signed<Upload>, hints: wardround_client::Hints) -> Result<Offer, Error> {
         self.activity.note(Some(upload.body.round), Act::Offer, codec::encode(upload).len() as u64);
-        self.activity.note_verdict(upload.body.round, self.link.offer(upload).await)
+        self.activity.note_verdict(upload.body.round, self.link.offer(upload, hints).await)
     }
 
     fn may_skip_offer(&self, upload: &Signed<Upload>) -> bool {

@@ -70,7 +70,7 @@ impl Spool {
         for number in (0..self.chunks()).take_while(|_| self.is_inherited()) {
             match self.checked_chunk(number) {
                 Ok(_) if was_synced => {}
-                Ok(chunk) => self.write(number, &chunk)?,
+                Ok(chunk) => self.write(number, &[chunk])?,
                 Err(_) => {
                     self.index.lock().hashes.truncate(number);
                     break;
@@ -109,10 +109,20 @@ impl Spool {
 
     /// Adds the next chunk. An earlier one may come again, but only with the same bytes.
     pub fn append(&self, number: usize, chunk: &Chunk) -> Result<()> {
+        self.append_run(number, std::slice::from_ref(chunk))
+    }
+
+    /// Like [`Self::append`], for consecutive chunks from the `first` on.
+    pub fn append_run(&self, mut first: usize, mut chunks: &[Chunk]) -> Result<()> {
         let _writing = self.writing.lock();
-        if !self.append_without_blocking(number, chunk)? {
-            self.write(number, chunk)?;
-            self.index.lock().hashes.push(chunk.hash);
+        while let [chunk, rest @ ..] = chunks
+            && self.append_without_blocking(first, chunk)?
+        {
+            (first, chunks) = (first + 1, rest);
+        }
+        if !chunks.is_empty() {
+            self.write(first, chunks)?;
+            self.index.lock().hashes.extend(chunks.iter().map(|chunk| chunk.hash));
         }
         Ok(())
     }
@@ -194,7 +204,7 @@ impl Spool {
                 break;
             }
             drop(index);
-            self.write(number, &self.checked_chunk(number)?)?;
+            self.write(number, &[self.checked_chunk(number)?])?;
         }
         Ok(())
     }
@@ -220,7 +230,7 @@ impl Spool {
     }
 
     /// The caller holds `writing`.
-    fn write(&self, number: usize, chunk: &Chunk) -> Result<()> {
+    fn write(&self, first: usize, chunks: &[Chunk]) -> Result<()> {
         check_room(&self.disk, self.chunking.object_bytes())?;
         let file = match self.file.get() {
             Some(file) => file,
@@ -230,7 +240,10 @@ impl Spool {
                 self.file.get_or_init(|| file)
             }
         };
-        file.write_chunk(self.chunking, number, &chunk.bytes)?;
-        file.write_slots(self.chunking, number, &[Slot { place: Place::Own, hash: chunk.hash }])
+        (first..)
+            .zip(chunks)
+            .try_for_each(|(number, it)| file.write_chunk(self.chunking, number, &it.bytes))?;
+        let slots = Vec::from_iter(chunks.iter().map(|chunk| Slot { place: Place::Own, hash: chunk.hash }));
+        file.write_slots(self.chunking, first, &slots)
     }
 }

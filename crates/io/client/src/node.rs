@@ -56,6 +56,15 @@ pub struct Download {
     silence: Option<Duration>,
 }
 
+/// What a site says about itself with an offer, so that a node with many uploads can choose their order.
+#[derive(Clone, Copy, Debug, Default, serde::Serialize)]
+pub struct Hints {
+    /// Whether the site is still making the upload's proof.
+    pub proving: bool,
+    /// How long the site's own link needs for the upload, or 0 if it does not know.
+    pub link_ms: u64,
+}
+
 impl Node {
     /// One for each address in the kit. Any node of the alliance may answer there, as behind a load balancer.
     pub fn all(kit: &Kit) -> Vec<Self> {
@@ -158,7 +167,12 @@ impl Node {
     }
 
     pub async fn offer(&self, upload: &Signed<Upload>) -> Result<Offer, Error> {
-        self.post(route::OFFER, upload).await
+        self.offer_with(upload, Hints::default()).await
+    }
+
+    pub async fn offer_with(&self, upload: &Signed<Upload>, hints: Hints) -> Result<Offer, Error> {
+        let request = self.http.post(self.at(route::OFFER)).query(&hints).body(codec::encode(upload));
+        codec::decode(&self.start(request).await?.whole().await?).map_err(|error| self.unavailable(error))
     }
 
     /// Sends the rest of the upload that was just offered here, and waits until its batch is accepted. `rest` may also end

@@ -68,7 +68,7 @@ impl Link for Tap {
         self.node.send(message).await
     }
 
-    async fn offer(&self, signed: &Signed<Upload>) -> Result<Offer, Error> {
+    async fn offer(&self, signed: &Signed<Upload>, hints: wardround_client::Hints) -> Result<Offer, Error> {
         if env::with(|env| env.cheats_in_uploads(self.site)) {
             return self.cheat(&signed.body).await;
         }
@@ -77,7 +77,7 @@ impl Link for Tap {
             Some(_) => env::with(|env| env.coverage.reach("upload: offered again while it waited whole")),
             None => {}
         }
-        self.pass_offer_on(signed).await
+        self.pass_offer_on(signed, hints).await
     }
 
     fn may_skip_offer(&self, signed: &Signed<Upload>) -> bool {
@@ -149,9 +149,13 @@ impl Tap {
         sleep(Timing::default().election()).await;
     }
 
-    async fn pass_offer_on(&self, signed: &Signed<Upload>) -> Result<Offer, Error> {
+    async fn pass_offer_on(
+        &self,
+        signed: &Signed<Upload>,
+        hints: wardround_client::Hints,
+    ) -> Result<Offer, Error> {
         self.note_upload(&signed.body);
-        self.note_answer(signed.body.round, self.node.offer(signed).await)
+        self.note_answer(signed.body.round, self.node.offer_with(signed, hints).await)
     }
 
     fn note_upload(&self, upload: &Upload) {
@@ -180,7 +184,7 @@ impl Tap {
     async fn cheat(&self, honest: &Upload) -> Result<Offer, Error> {
         let late = Err(Error::Refused { reason: Refusal::Late, seq: None });
         let Some((signed, body)) = env::with(|env| env.cheat(self.site, honest)) else { return late };
-        let mut answer = self.pass_offer_on(&signed).await?;
+        let mut answer = self.pass_offer_on(&signed, Default::default()).await?;
         if let Offer::SendFrom(offset) = answer {
             let query = UploadQuery::new(honest.study, honest.round, offset);
             answer =

@@ -16,10 +16,11 @@ use wardround_protocol::RoundId;
 use super::call::Call;
 use super::failure::{Failure, Reply};
 use super::peer::{discard, promise};
-use crate::intake::{Intake, transfer};
+use crate::intake::Intake;
 use crate::peers::chunk_transfer::{Reader, pieces_of};
 use crate::peers::{Copied, CopyLabel, WantedBytes, WantedChunks, WantedSum};
 use crate::resources::pieces::place_of;
+use crate::store::batches::transfer;
 
 /// A request for a sum names at most one batch for each site.
 const MAX_QUESTION_BYTES: usize = 4 << 20;

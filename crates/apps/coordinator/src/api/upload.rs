@@ -11,22 +11,26 @@ use axum::body::Body;
 use axum::extract::State;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use wardround_identity::{Signed, codec};
-use wardround_ledger::{Admission, Verdict};
+use wardround_ledger::{Admission, Command, Verdict};
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{Checkpoint, OFFER_HOLD, Offer, Receipt, Refusal, Upload, UploadQuery, Work};
 
 use super::call::Call;
 use super::failure::{Failure, Reply};
 use crate::intake::parking::{Parking, is_for_the_team};
+use crate::intake::path::{Load, Means, UploadPath, is_small};
+use crate::intake::queue::{Hints, Queue};
 use crate::intake::slot::{Ending, Interrupted, Size, Slot};
 use crate::intake::staging::Staging;
-use crate::intake::store::key_of;
-use crate::intake::{Intake, copier, is_small, relay, stores_uploads};
+use crate::intake::{Intake, copier, relay};
 use crate::log::Log;
 use crate::log::machine::Machine;
 use crate::peers::gossip::Gossip;
 use crate::peers::presence::Presence;
+use crate::resources::budget::Account;
 use crate::resources::signals::StudySignals;
+use crate::store::batches::appender::{Appender, RUN_CHUNKS};
+use crate::store::batches::key_of;
 use crate::upkeep::space::Gauge;
 
 const MAX_OFFER_BYTES: usize = 512;
@@ -61,7 +65,7 @@ pub async fn offer(
             Offer::Accepted(receipt(&machine, last_line).await?.into())
         }
         Admission::Welcome => {
-            let offer = make_room(&call, &machine, &intake, &space, &gossip, &upload).await;
+            let offer = make_room(&call, &machine, &intake, &space, &gossip, &presence, &upload).await;
             if matches!(offer, Ok(Offer::Wait | Offer::Parked) | Err(Failure::Unavailable(_))) {
                 // The round may have closed while the offer was held, and the site is then owed a refusal.
                 admit(&call, &upload).await?;
@@ -164,8 +168,11 @@ async fn opens_slot_at_once(
     if call.is_at_an_aggregator() || admit(call, upload).await? != Admission::Welcome {
         return Ok(false);
     }
-    let Ok((size, is_stored)) = terms_of(call, intake, space, &upload.body).await else { return Ok(false) };
-    let slot = unless_cut_off(&call.log, intake.staging.open(upload, size, is_stored)).await??;
+    let Ok((size, path)) = terms_of(call, intake, space, &upload.body).await else { return Ok(false) };
+    if path == UploadPath::Queued {
+        return Ok(false);
+    }
+    let slot = unless_cut_off(&call.log, intake.staging.open(upload, size, path, None)).await??;
     Ok(slot.is_some_and(|slot| slot.upload.body == upload.body))
 }
 
@@ -187,28 +194,41 @@ async fn make_room(
     intake: &Intake,
     space: &Gauge,
     gossip: &Arc<Gossip>,
+    presence: &Presence,
     upload: &Signed<Upload>,
 ) -> Reply<Offer> {
     // A site leaves a node that answers it only after an election's time, so any younger report knows of its upload.
     gossip.until_no_report_is_older_than(call.log.timing.election()).await;
     let staging = &intake.staging;
-    let (size, is_stored) = terms_of(call, intake, space, &upload.body).await?;
-    let is_relayed = call.is_at_an_aggregator();
-    if is_relayed && !may_relay(call, intake, gossip, &upload.body).await? {
+    let (size, path) = terms_of(call, intake, space, &upload.body).await?;
+    if path == UploadPath::Relayed && !may_relay(call, intake, gossip, &upload.body).await? {
         call.insist_on_being_a_replica()?;
     }
-    let share = (is_stored && !is_relayed).then(|| share_of_uploads(call, gossip, &upload.body)).flatten();
+    let share = (path == UploadPath::Stored).then(|| share_of_uploads(call, gossip, &upload.body)).flatten();
     if share.is_some_and(|share| intake.staging.rooms.sends_on(&intake.staging, &upload.body, size, share)) {
         return Ok(Offer::Wait);
     }
-    let opening = async {
-        if is_relayed {
-            staging.open_on_disk(upload, size).await
-        } else {
-            staging.open(upload, size, is_stored).await
-        }
+    let hints: Hints = call.query().await?;
+    let queue = Queue {
+        log: &call.log,
+        gossip,
+        presence,
+        intake,
+        upload: &upload.body,
+        upload_bytes: size.body,
+        hints,
     };
-    let Some(slot) = unless_cut_off(&call.log, opening).await?? else {
+    let Some(slot) = unless_cut_off(&call.log, staging.open(upload, size, path, Some(&queue))).await?? else {
+        let is_news = || {
+            call.log
+                .ledger()
+                .open_round(upload.body.round_id())
+                .is_some_and(|it| !it.has_parked(&upload.body.site))
+        };
+        if path == UploadPath::Queued && is_news() && queue.waits_for_a_lost_mate() {
+            // If this does not reach the log, it is proposed again at the next offer.
+            _ = unless_cut_off(&call.log, call.log.propose(Command::Park(upload.clone()))).await?;
+        }
         return Ok(Offer::Wait);
     };
     // The site has offered other bytes here. Another node may yet take these, so only the log can refuse them.
@@ -252,21 +272,22 @@ fn share_of_uploads(call: &Call, gossip: &Gossip, upload: &Upload) -> Option<usi
     (ready == ledger.cluster_config().replicas.len()).then(|| sites.div_ceil(ready))
 }
 
-/// The upload's size, and whether it is to be stored as it is.
-async fn terms_of(call: &Call, intake: &Intake, space: &Gauge, upload: &Upload) -> Reply<(Size, bool)> {
+/// The upload's size and its way.
+async fn terms_of(call: &Call, intake: &Intake, space: &Gauge, upload: &Upload) -> Reply<(Size, UploadPath)> {
     let format = intake.formats.of_round(upload.round_id()).await?;
     let ledger = call.log.ledger();
-    let facts =
-        ledger.open_round(upload.round_id()).and_then(|it| Some((it.weight_of(&upload.site)?, it.invited())));
-    let (weight, sites) = facts.ok_or_else(|| Failure::unavailable("that round is over"))?;
-    let replicas = ledger.cluster_config().replicas.len();
+    let facts = ledger.open_round(upload.round_id()).and_then(|it| Some((it, it.weight_of(&upload.site)?)));
+    let (round, weight) = facts.ok_or_else(|| Failure::unavailable("that round is over"))?;
     let size = Size {
         words: format.word_bytes() as usize,
         body: format.body_bytes_of(&upload.site, weight) as usize,
     };
-    let is_stored = stores_uploads(size.body, sites, replicas)
-        && space.can_keep_whole(&ledger, upload.round_id(), size.body as u64);
-    Ok((size, is_stored))
+    let means = Means {
+        is_aggregator: call.is_at_an_aggregator(),
+        memory_bytes: intake.staging.rooms.budget.limit(Account::Uploads),
+        can_keep_whole: || space.can_keep_whole(&ledger, upload.round_id(), size.body as u64),
+    };
+    Ok((size, UploadPath::choose(upload.round, Load::of(&ledger, round, size.body), means)))
 }
 
 /// Judges an offer once no other node is about to have the same upload accepted. Another node may have had it accepted,
@@ -314,26 +335,30 @@ async fn fill(call: &Call, staging: &Staging, slot: &Arc<Slot>, offset: u64, bod
     }
     let mut body = call.body_of_length(body, slot.size.body - received);
     let mut leaving = std::pin::pin!(call.access.lifecycle.until_leaving());
-    let filled = loop {
+    let runs = staging.rooms.for_runs_of(slot);
+    let appender = Appender::new(slot.blob.clone(), if runs.is_some() { RUN_CHUNKS } else { 0 });
+    let (mut appended, mut ended) = (Ok(()), Ok(()));
+    while appended.is_ok() {
         let next = tokio::select! {
             next = body.next() => next,
             // The site goes on at another node, which fetches what has arrived here.
             () = &mut leaving, if !is_small(slot.size.body) => return Err(Failure::leaving()),
         };
-        match next {
-            Ok(Some(piece)) => {
-                received += piece.len();
-                staging.rooms.note_received(slot, piece.len());
-                if let Err(interrupted) = slot.append(turn, &piece).await {
-                    break Err(interrupted);
-                }
-            }
-            Ok(None) if received == slot.size.words => return Ok(Filled::Words),
-            Ok(None) if received < slot.size.body => return Err(call.refuse(Refusal::WrongSize).await),
-            Ok(None) => break slot.complete(turn),
-            Err(error) if slot.has_turn(turn) => return Err(call.bad_body(error).await),
-            Err(_) => break Err(Interrupted::Superseded),
-        }
+        let Ok(Some(piece)) = next else {
+            ended = next.map(drop);
+            break;
+        };
+        received += piece.len();
+        staging.rooms.note_received(slot, piece.len());
+        appended = slot.append(turn, &piece, &appender).await;
+    }
+    let filled = match (appended.and(appender.finish().await.map_err(Interrupted::from)), ended) {
+        (Err(interrupted), _) => Err(interrupted),
+        (_, Err(error)) if slot.has_turn(turn) => return Err(call.bad_body(error).await),
+        (_, Err(_)) => Err(Interrupted::Superseded),
+        _ if received == slot.size.words => return Ok(Filled::Words),
+        _ if received < slot.size.body => return Err(call.refuse(Refusal::WrongSize).await),
+        _ => slot.complete(turn),
     };
     match filled {
         Ok(()) => {

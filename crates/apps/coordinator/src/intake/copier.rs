@@ -19,14 +19,15 @@ use tracing::debug;
 use wardround_ledger::NodeId;
 use wardround_protocol::OFFER_HOLD;
 
+use super::Intake;
 use super::slot::Slot;
-use super::{Intake, transfer};
 use crate::log::LogView;
 use crate::log::lifecycle::Lifecycle;
 use crate::peers::gossip::Gossip;
 use crate::peers::spread::spread_patiently;
 use crate::peers::{CopyLabel, Peer};
 use crate::resources::study_queues::StudyQueues;
+use crate::store::batches::transfer;
 use crate::store::copies::next_replicas;
 
 /// The most chunks of an upload that are copied in one turn.
@@ -46,8 +47,9 @@ pub struct Copier {
 /// Fetches the chunks that a peer has and the slot lacks. It returns false if that is still going on after [`OFFER_HOLD`].
 pub async fn catch_up(intake: &Intake, gossip: &Arc<Gossip>, slot: &Arc<Slot>) -> bool {
     let fetching = async {
+        let is_wanted = || !slot.is_whole() && !intake.store.is_spoiled(slot.blob.key);
         let copies = gossip.copies_of(&slot.blob.key).into_iter().rev();
-        for (chunks, source) in copies.filter(|_| !intake.store.is_spoiled(slot.blob.key)) {
+        for (chunks, source) in copies.filter(|_| is_wanted()) {
             let mut asked = slot.fetching.clone().lock_owned().await;
             if chunks <= slot.blob.spool.chunks() || asked.insert(source, chunks) >= Some(chunks) {
                 continue;

@@ -6,11 +6,11 @@ use bytes::Bytes;
 use wardround_identity::Digest;
 use wardround_protocol::UploadFormat;
 
-use super::blob::Blob;
 use super::{Intake, commitments_of, sum};
 use crate::config::sum_tap::SumPlace;
 use crate::peers::{PartialSum, WantedSum};
 use crate::resources::pieces::place_of;
+use crate::store::batches::blob::Blob;
 
 impl Intake {
     /// The sum of those of the wanted batches that are in the log, if any are.

@@ -1,22 +1,22 @@
 //! Uploads, from their first byte to the batch that the log accepts: group commit for vectors.
 
-pub mod accumulate;
+pub mod accumulator;
 pub(crate) mod awaited;
-mod blob;
+pub mod batcher;
 pub mod copier;
 pub mod formats;
 pub(crate) mod gatherer;
 mod logged;
 pub mod parking;
+pub mod path;
+pub mod queue;
 pub mod relay;
 pub mod replication;
 pub mod slot;
 pub mod staging;
-pub mod store;
 mod sum;
 #[cfg(test)]
 mod tests;
-pub mod transfer;
 pub mod upkeep;
 pub mod verifier;
 
@@ -30,28 +30,22 @@ use tokio::sync::Semaphore;
 use wardround_disk::Disk;
 use wardround_identity::Digest;
 use wardround_planted::{Bug, is_planted};
-use wardround_protocol::{SMALL_UPLOAD_BYTES, Timing, UploadFormat};
-use wardround_threads::{blocking, is_simulated};
+use wardround_protocol::{Timing, UploadFormat};
+use wardround_threads::blocking;
 
-use self::blob::{Blob, Checks};
 use self::formats::Formats;
 use self::relay::evidence::uncommitted_rows;
 use self::relay::{Deliveries, Relays};
 use self::staging::Rooms;
 use self::staging::Staging;
-use self::store::BatchStore;
-use self::sum::Adder;
+use self::sum::{Adder, SumError};
 use crate::config::sum_tap::SumTap;
 use crate::peers::{PartialSum, WantedSum};
 use crate::resources::budget::Budget;
 use crate::resources::pieces::place_of;
 use crate::resources::throttle::Throttle;
-
-/// The deterministic simulation's uploads are tiny, and should not all be small.
-const SIMULATED_SMALL_BYTES: usize = 8 << 10;
-/// Uploads are stored as they are in a round with up to this many sites for each replica. `journal/streamed-uploads.md` has
-/// the measurements.
-const FEW_SITES_PER_REPLICA: usize = 6;
+use crate::store::batches::BatchStore;
+use crate::store::batches::blob::{Blob, Checks};
 
 pub struct Intake {
     pub staging: Staging,
@@ -82,23 +76,6 @@ pub struct Effort {
 pub fn commitments_of(format: &UploadFormat, sites: Range<usize>) -> Range<usize> {
     let (start, each) = (format.word_bytes() as usize, format.commitment_bytes() as usize);
     start + sites.start * each..start + sites.end * each
-}
-
-pub fn is_small(upload_bytes: usize) -> bool {
-    upload_bytes <= if is_simulated() { SIMULATED_SMALL_BYTES } else { SMALL_UPLOAD_BYTES }
-}
-
-/// Whether a round's uploads are stored and copied as they arrive, and not only as sums. The simulation mixes both ways.
-pub fn stores_uploads(upload_bytes: usize, sites: usize, replicas: usize) -> bool {
-    if is_simulated() {
-        return rand::random_ratio(1, 3);
-    }
-    !is_small(upload_bytes) && sites <= FEW_SITES_PER_REPLICA * replicas
-}
-
-/// Whether a round's uploads are so long and so many that aggregators' sums spare the replicas' links.
-pub fn suits_aggregators(upload_bytes: usize, sites: usize, replicas: usize) -> bool {
-    !is_small(upload_bytes) && (sites > FEW_SITES_PER_REPLICA * replicas || is_simulated())
 }
 
 impl Intake {
@@ -144,6 +121,21 @@ impl Intake {
                 Err(damaged) => self.store.drop_damaged(&damaged),
             }
         }
+    }
+
+    /// Fills `sum` with the batch of these parts, each of which has so many sites, and checks it.
+    async fn make_checked_sum(
+        self: &Arc<Self>,
+        format: &Arc<UploadFormat>,
+        parts: Vec<(Arc<Blob>, usize)>,
+        sum: &Arc<Blob>,
+    ) -> Result<(), SumError> {
+        let blobs = Vec::from_iter(parts.iter().map(|(blob, _)| blob.clone()));
+        self.adder.make_sum(format, parts, sum.clone()).await?;
+        let (intake, format, sum) = (self.clone(), format.clone(), sum.clone());
+        let checking =
+            blocking(move || intake.check_new_batch(&format, &blobs, |bytes| Ok(sum.read(bytes)?)));
+        checking.await.map_err(|error| SumError::Write(wardround_chunks::Error::Source(error)))
     }
 
     /// Checks the move marks and the metrics of a new batch, whose bytes `read` gives. No commitment covers those rows, so

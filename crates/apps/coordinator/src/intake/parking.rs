@@ -1,21 +1,21 @@
 //! Keeps a proven upload out of this node's sums until its mates' uploads have arrived, here or at other nodes.
 //!
-//! A parked upload is on the disk and takes no room from others, so the mates that it waits for can always come in. If the
-//! disk cannot spare that room, the upload goes into a sum at once. A mate's failure then has the leader void that sum.
-//! `journal/parking.md` has the reasons.
+//! A parked upload stays in memory until others need that. It is then [added to its mates' or written out](super::accumulator),
+//! so the mates that it waits for can always come in. If the disk cannot spare that room, the upload goes into a sum at once.
+//! A mate's failure then has the leader void that sum. `journal/parking.md` has the reasons.
 
 use std::sync::Arc;
 
 use tokio::time::sleep;
-use tracing::{debug, warn};
+use tracing::debug;
 use wardround_identity::{Digest, Name};
 use wardround_ledger::{Admission, Command, Ledger, NodeId, Outcome, Round, Verdict};
-use wardround_net::blocking;
 use wardround_protocol::Upload;
 
 use super::Intake;
 use super::slot::Slot;
 use crate::log::{Log, LogView};
+use crate::peers::Place;
 use crate::peers::gossip::Gossip;
 
 pub struct Parking<'a> {
@@ -38,6 +38,7 @@ enum Next {
 impl Parking<'_> {
     /// Returns once the proven upload in this slot may go into a batch, or the slot is closed.
     pub async fn wait_for_mates(&self, slot: &Arc<Slot>) {
+        self.intake.staging.note_verified(slot);
         let parks = self.log.ledger().open_round(slot.blob.round).is_some_and(|it| it.parks_uploads());
         if parks && !slot.will_be_a_batch_by_itself() {
             tokio::select! {
@@ -81,6 +82,7 @@ impl Parking<'_> {
     async fn park(&self, slot: &Arc<Slot>) {
         let upload = &slot.upload.body;
         let mut entries = self.log.signals().of(upload.study).await.changes();
+        let mut verified = self.intake.staging.verified(upload.study);
         loop {
             match self.next(upload) {
                 Next::Add => return,
@@ -92,11 +94,15 @@ impl Parking<'_> {
                     }
                 }
                 Next::Wait if slot.is_parked() => {}
-                Next::Wait if self.move_to_disk(slot).await => continue,
-                Next::Wait => return,
+                Next::Wait => {
+                    debug!("the upload of {} for round {} is parked", upload.site, upload.round);
+                    slot.park();
+                    self.intake.staging.rooms.want_memory_if_scarce();
+                }
             }
             tokio::select! {
                 _ = entries.changed() => {}
+                _ = verified.changed() => {}
                 () = sleep(self.log.timing.report_interval()) => {}
             }
         }
@@ -105,8 +111,9 @@ impl Parking<'_> {
     fn next(&self, upload: &Upload) -> Next {
         let (staging, id) = (&self.intake.staging, upload.round_id());
         let is_held = |mate: &Name, hash: &Digest| {
-            staging.slot(mate, id).is_some_and(|slot| slot.is_whole())
+            staging.slot(mate, id).is_some_and(|slot| slot.is_verified())
                 || self.gossip.is_about_to_be_judged(hash)
+                    && !self.gossip.places_of(id, mate).any(|place| place == Place::Arriving)
         };
         if !is_welcome(self.log, upload) {
             return Next::Close;
@@ -124,25 +131,6 @@ impl Parking<'_> {
             Some(round) if lacks_room || round.may_add(&upload.site, is_held) => Next::Add,
             Some(_) => Next::Wait,
         }
-    }
-
-    /// Returns false if the disk would have no room left for a mate's upload, or fails.
-    async fn move_to_disk(&self, slot: &Arc<Slot>) -> bool {
-        let Upload { site, round, .. } = &slot.upload.body;
-        let bytes = slot.size.body * if slot.blob.spool.is_in_memory() { 2 } else { 1 };
-        if !self.intake.store.has_room_for(slot.blob.round, bytes, false).await.unwrap_or(false) {
-            warn!(
-                "the disk is too full to park the upload of {site}, so a dropout may make others send again"
-            );
-            return false;
-        }
-        let parked = slot.clone();
-        let moved = blocking(move || parked.park()).await;
-        match &moved {
-            Ok(()) => debug!("the upload of {site} for round {round} is parked"),
-            Err(error) => warn!("the upload of {site} cannot be parked: {error}"),
-        }
-        moved.is_ok()
     }
 }
 

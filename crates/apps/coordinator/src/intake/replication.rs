@@ -13,12 +13,13 @@ use wardround_ledger::{BootId, Kept, NodeId, Round};
 use wardround_protocol::{RoundId, Stage};
 
 use super::slot::Slot;
-use super::store::BatchStore;
-use super::{Intake, transfer, upkeep};
+use super::{Intake, upkeep};
 use crate::log::LogView;
 use crate::log::lifecycle::Lifecycle;
 use crate::peers::gossip::Gossip;
 use crate::resources::signals::StudySignals;
+use crate::store::batches::BatchStore;
+use crate::store::batches::transfer;
 
 /// Sees to this node's share of the copies, with a task for each study.
 #[derive(Clone)]
@@ -115,7 +116,10 @@ impl BatchReplication {
     pub fn uploads_are_handed_on(&self) -> bool {
         let leavers = self.leavers();
         let is_staying = |node| self.gossip.is_alive(node) && !leavers.contains(&node);
-        self.uploads_only_here().is_empty() || !self.gossip.peers.replicas().any(|peer| is_staying(peer.id))
+        // Nobody could go on with an accumulator, so it becomes a batch first.
+        let awaits_a_batch = |slot: &Arc<Slot>| slot.accumulator().is_some() && slot.proven().is_some();
+        self.uploads_only_here().is_empty() && !self.intake.staging.all().iter().any(awaits_a_batch)
+            || !self.gossip.peers.replicas().any(|peer| is_staying(peer.id))
     }
 
     /// Stays until every peer has heard who has the copies. It moves the uploads that no peer has to the disk, so that their

@@ -14,8 +14,11 @@ use wardround_identity::Signed;
 use wardround_ledger::{NodeId, ProvenUpload, Verdict};
 use wardround_protocol::{Refusal, Upload};
 
-use super::blob::Blob;
+use super::accumulator::Accumulator;
+use super::path::UploadPath;
 use crate::resources::budget::{Account, Claim};
+use crate::store::batches::appender::Appender;
+use crate::store::batches::blob::Blob;
 
 /// An upload is idle until it gets this much further. So a trickle of bytes, or of offers, does not hold on to memory.
 const STRIDE_BYTES: usize = 128 << 10;
@@ -25,6 +28,7 @@ const LEN_PER_UNCOPIED_BYTE: usize = 8;
 pub struct Slot {
     pub upload: Signed<Upload>,
     pub size: Size,
+    pub path: UploadPath,
     pub began: Instant,
     /// The chunks that have arrived. A peer that has more of them may add to it too.
     pub blob: Arc<Blob>,
@@ -37,7 +41,10 @@ pub struct Slot {
     memory: Mutex<Option<Claim>>,
     ending: watch::Sender<Option<Ending>>,
     is_line_taken: AtomicBool,
-    is_parked: watch::Sender<bool>,
+    is_verified: AtomicBool,
+    parked_since: watch::Sender<Option<Instant>>,
+    /// Once there is one, `blob` is empty.
+    accumulator: Mutex<Option<Arc<Accumulator>>>,
 }
 
 /// The lengths of an upload, in bytes.
@@ -97,14 +104,16 @@ struct Filling {
 }
 
 impl Slot {
-    pub fn new(upload: Signed<Upload>, size: Size, blob: Arc<Blob>, memory: Claim) -> Self {
+    pub fn new(upload: Signed<Upload>, size: Size, path: UploadPath, blob: Arc<Blob>, memory: Claim) -> Self {
         let began = Instant::now();
         let state =
             State::Filling(Filling { tail: BytesMut::new(), turn: Turn(0), last_stride: began }).into();
-        let (copied, fetching, received, ending, is_line_taken, is_parked) = Default::default();
+        let (copied, fetching, received, ending, is_line_taken, is_verified, parked_since, accumulator) =
+            Default::default();
         Self {
             upload,
             size,
+            path,
             began,
             blob,
             copied,
@@ -114,7 +123,9 @@ impl Slot {
             memory: Some(memory).into(),
             ending,
             is_line_taken,
-            is_parked,
+            is_verified,
+            parked_since,
+            accumulator,
         }
     }
 
@@ -138,15 +149,11 @@ impl Slot {
         matches!(&*self.state.lock(), State::Filling(filling) if filling.turn == turn)
     }
 
-    /// The caller sees to it that no more bytes come than the body has.
-    pub async fn append(&self, turn: Turn, mut piece: &[u8]) -> Result<(), Interrupted> {
+    /// The caller sees to it that no more bytes come than the body has, and has the `appender` finish.
+    pub async fn append(&self, turn: Turn, mut piece: &[u8], appender: &Appender) -> Result<(), Interrupted> {
         while !piece.is_empty() {
             let Some((number, bytes)) = self.fill_chunk(turn, &mut piece)? else { break };
-            let appending = async { self.blob.append(number, self.blob.spool.hashed(number, bytes)?).await };
-            appending.await.map_err(|error| match error {
-                Error::WrongChunk(_) => Interrupted::HashMismatch,
-                other => Interrupted::Disk(other),
-            })?;
+            appender.push(number, bytes, None).await?;
         }
         Ok(())
     }
@@ -193,24 +200,52 @@ impl Slot {
         Some(Proven { slot: self.clone(), upload: upload.clone() })
     }
 
-    /// Frees the memory of a whole upload that must wait for its mates. It blocks.
-    pub fn park(&self) -> Result<(), Error> {
-        self.blob.spool.move_to_disk()?;
-        *self.memory.lock() = None;
-        self.is_parked.send_replace(true);
-        Ok(())
+    pub fn note_verified(&self) {
+        self.is_verified.store(true, Relaxed);
+    }
+
+    /// Whether its hash and its proof hold. It may still be parked.
+    pub fn is_verified(&self) -> bool {
+        self.is_verified.load(Relaxed) && !self.is_closed()
+    }
+
+    pub fn park(&self) {
+        self.parked_since.send_replace(Some(Instant::now()));
     }
 
     pub fn unpark(&self) {
-        self.is_parked.send_replace(false);
+        self.parked_since.send_replace(None);
     }
 
     pub fn is_parked(&self) -> bool {
-        *self.is_parked.borrow()
+        self.parked_since.borrow().is_some()
+    }
+
+    pub fn parked_for(&self) -> Option<Duration> {
+        self.parked_since.borrow().map(|since| since.elapsed())
     }
 
     pub async fn until_parked(&self) {
-        _ = self.is_parked.subscribe().wait_for(|is_parked| *is_parked).await;
+        _ = self.parked_since.subscribe().wait_for(Option::is_some).await;
+    }
+
+    pub fn accumulator(&self) -> Option<Arc<Accumulator>> {
+        self.accumulator.lock().clone()
+    }
+
+    /// Its words are in this accumulator from now on, and nowhere else.
+    pub fn join(&self, accumulator: Arc<Accumulator>) {
+        *self.accumulator.lock() = Some(accumulator);
+        self.empty();
+    }
+
+    pub fn account(&self) -> Option<Account> {
+        self.memory.lock().as_ref().map(|claim| claim.account)
+    }
+
+    /// Call it when the whole upload is on the disk.
+    pub fn give_up_memory(&self) {
+        *self.memory.lock() = None;
     }
 
     pub fn is_closed(&self) -> bool {
@@ -219,7 +254,7 @@ impl Slot {
 
     /// Whether it has memory for all its bytes.
     pub fn is_in_memory(&self) -> bool {
-        self.memory.lock().as_ref().is_some_and(|claim| claim.account != Account::Chunks)
+        self.account().is_some_and(|account| account != Account::Chunks)
     }
 
     /// How many bytes the peers lack that are to store this upload as it is.
@@ -271,7 +306,7 @@ impl Slot {
         self.ending.send_modify(|first| _ = first.get_or_insert(ending.into()));
     }
 
-    /// Gives up the memory of a closed slot that stays, to give the same answer again.
+    /// Gives up its bytes and their memory.
     pub fn empty(&self) {
         self.blob.spool.empty_memory();
         *self.memory.lock() = None;
@@ -311,6 +346,15 @@ impl Slot {
 impl Proven {
     pub fn upload(&self) -> &ProvenUpload {
         &self.upload
+    }
+}
+
+impl From<Error> for Interrupted {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::WrongChunk(_) => Self::HashMismatch,
+            other => Self::Disk(other),
+        }
     }
 }
 

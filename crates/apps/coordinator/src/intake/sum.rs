@@ -11,10 +11,10 @@ use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::UploadFormat;
 
-use super::blob::Blob;
 use super::commitments_of;
 use crate::config::sum_tap::{SumPlace, SumTap};
 use crate::resources::pieces::place_of;
+use crate::store::batches::blob::Blob;
 
 /// One thread adds about this many chunks of each blob at a time. A row may lie across two chunks, so the chunk at each end
 /// of such a piece is read twice.
@@ -46,15 +46,22 @@ struct Writer {
 /// The sum of these rows of the blobs, of which there is at least one. It blocks. The error is a blob that cannot be read.
 pub fn add_up(format: &UploadFormat, rows: Range<usize>, blobs: &[Arc<Blob>]) -> Result<Vec<u8>, Arc<Blob>> {
     let mut sum = vec![0; place_of(format, 0, rows.clone()).len()];
-    let mut rest = &mut sum[..];
+    add_into(format, rows, blobs, &mut sum).map(|()| sum)
+}
+
+fn add_into(
+    format: &UploadFormat,
+    rows: Range<usize>,
+    blobs: &[Arc<Blob>],
+    mut rest: &mut [u8],
+) -> Result<(), Arc<Blob>> {
     let pieces = Vec::from_iter(format.split(rows, piece_bytes(&blobs[0])).into_iter().map(|rows| {
         let len = place_of(format, 0, rows.clone()).len();
         (rows, rest.split_off_mut(..len).expect("the sum holds the rows"))
     }));
     pieces.into_par_iter().try_for_each(|(rows, piece)| {
         blobs.iter().try_for_each(|blob| add(format, rows.clone(), piece, blob).map_err(|_| blob.clone()))
-    })?;
-    Ok(sum)
+    })
 }
 
 impl Adder {
@@ -71,6 +78,10 @@ impl Adder {
     ) -> Result<(), SumError> {
         let again = parts.last().filter(|_| is_planted(Bug::AddedTwice));
         let blobs: Arc<[_]> = parts.iter().chain(again).map(|(blob, _)| blob.clone()).collect();
+        if sum.spool.is_in_memory() && sum.spool.chunking().chunks() > 1 {
+            let (format, tap) = (format.clone(), self.tap.clone());
+            return blocking(move || make_in_memory(&format, &parts, &blobs, &sum, &tap)).await;
+        }
         let windows = format.split(format.rows(), PIECES_PER_WINDOW * piece_bytes(&sum));
         let is_short = sum.len() as u64 <= piece_bytes(&sum);
         let (mut writer, mut parts) = (Writer { blob: sum, begun: Vec::new() }, Some(parts));
@@ -97,6 +108,31 @@ impl Adder {
     }
 }
 
+/// Makes the sum in one block, which the allocator can give back whole. It blocks.
+fn make_in_memory(
+    format: &UploadFormat,
+    parts: &[(Arc<Blob>, usize)],
+    blobs: &[Arc<Blob>],
+    sum: &Blob,
+    tap: &SumTap,
+) -> Result<(), SumError> {
+    let mut bytes = vec![0; sum.len()];
+    let (words, mut rest) = bytes.split_at_mut(format.word_bytes() as usize);
+    add_into(format, format.rows(), blobs, words).map_err(SumError::Damaged)?;
+    tap.show(SumPlace::NewBatch, words);
+    for (blob, sites) in parts {
+        for piece in blob.pieces(commitments_of(format, 0..*sites)) {
+            let piece = piece.map_err(|_| SumError::Damaged(blob.clone()))?;
+            rest.split_off_mut(..piece.len()).expect("the sum holds its commitments").copy_from_slice(&piece);
+        }
+    }
+    let (bytes, spool) = (Bytes::from(bytes), &sum.spool);
+    let hashed = |number| spool.hashed(number, bytes.slice(spool.chunking().range_of(number)));
+    let chunks: Result<Vec<_>, _> = (0..spool.chunking().chunks()).into_par_iter().map(hashed).collect();
+    let appended = chunks.and_then(|all| spool.append_run(0, &all));
+    appended.map_err(SumError::Write)
+}
+
 impl Writer {
     fn write(&mut self, mut bytes: Bytes) -> Result<(), SumError> {
         let spool = &self.blob.spool;
@@ -111,7 +147,7 @@ impl Writer {
                 chunk = std::mem::take(&mut self.begun).into();
             }
             let chunk = spool.hashed(number, chunk).map_err(SumError::Write)?;
-            self.blob.append_blocking(number, &chunk).map_err(SumError::Write)?;
+            self.blob.append_blocking(number, &[chunk]).map_err(SumError::Write)?;
         }
         Ok(())
     }

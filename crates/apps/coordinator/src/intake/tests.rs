@@ -9,14 +9,17 @@ use wardround_fixtures::{define, zeros};
 use wardround_identity::{Signed, SigningKey, Time, codec};
 use wardround_protocol::{RoundId, Slice, Upload, UploadProof};
 
-use super::blob::Blob;
+use super::path::UploadPath;
 use super::relay::evidence::{adds_up, most_slice_bytes, uncommitted_rows};
-use super::slot::{Proven, Size, Slot};
-use super::store::key_of;
+use super::slot::{Proven, Size, Slot, Turn};
 use super::*;
 use crate::peers::chunk_transfer::Reader;
 use crate::resources::budget::Account;
 use crate::resources::pieces::place_of;
+use crate::store::batches::appender::{Appender, RUN_CHUNKS};
+use crate::store::batches::blob::Blob;
+use crate::store::batches::key_of;
+use crate::store::batches::transfer;
 
 const CHUNK: usize = 256 << 10;
 
@@ -44,8 +47,18 @@ fn upload(site: u8, words: &[u8]) -> Signed<Upload> {
     SigningKey::generate().sign(Upload { study: id, round: 1, site, context: id, hash: Digest::of(words) })
 }
 
+fn path(is_stored: bool) -> UploadPath {
+    if is_stored { UploadPath::Stored } else { UploadPath::Summed }
+}
+
 async fn open(staging: &Staging, site: u8, len: usize, is_stored: bool) -> Option<Arc<Slot>> {
-    staging.open(&upload(site, &[]), Size { words: len, body: len }, is_stored).await.unwrap()
+    staging.open(&upload(site, &[]), Size { words: len, body: len }, path(is_stored), None).await.unwrap()
+}
+
+async fn append(slot: &Slot, turn: Turn, piece: &[u8]) {
+    let appender = Appender::new(slot.blob.clone(), RUN_CHUNKS);
+    slot.append(turn, piece, &appender).await.unwrap();
+    appender.finish().await.unwrap();
 }
 
 async fn filled(store: &BatchStore, key: Digest, bytes: &[u8]) -> Arc<Blob> {
@@ -80,10 +93,14 @@ fn body_of(format: &UploadFormat, site: u8) -> Vec<u8> {
 async fn proven(staging: &Staging, format: &UploadFormat, site: u8) -> Proven {
     let body = body_of(format, site);
     let size = Size { words: format.word_bytes() as usize, body: body.len() };
-    let slot = staging.open(&upload(site, &body[..size.words]), size, site % 2 == 1).await.unwrap().unwrap();
+    let slot = staging
+        .open(&upload(site, &body[..size.words]), size, path(site % 2 == 1), None)
+        .await
+        .unwrap()
+        .unwrap();
     let (turn, _) = slot.resume();
     for piece in body.chunks(100_003) {
-        slot.append(turn, piece).await.unwrap();
+        append(&slot, turn, piece).await;
     }
     slot.complete(turn).unwrap();
     assert_eq!(slot.blob.spool.hash_of_start(size.words as u64).unwrap(), slot.upload.body.hash);
@@ -141,14 +158,14 @@ async fn after_a_restart_an_upload_goes_on_from_its_last_good_chunk() {
     let (folder, body) = (tempfile::tempdir().unwrap(), noise(6 * CHUNK + 9, 1));
     {
         let slot = open(&staging(&folder), 0, body.len(), true).await.unwrap();
-        slot.append(slot.resume().0, &body[..4 * CHUNK + 100]).await.unwrap();
+        append(&slot, slot.resume().0, &body[..4 * CHUNK + 100]).await;
         assert_eq!(slot.resume().1, 4 * CHUNK + 100);
         spoil(&folder, &slot.blob, 3 * CHUNK + 5);
     }
     let slot = open(&staging(&folder), 0, body.len(), false).await.unwrap();
     let (turn, received) = slot.resume();
     assert_eq!(received, 3 * CHUNK);
-    slot.append(turn, &body[received..]).await.unwrap();
+    append(&slot, turn, &body[received..]).await;
     assert!(slot.blob.read(0..body.len()).unwrap() == body);
     for len in [0, 1, CHUNK, CHUNK + 1, 4 * CHUNK, body.len()] {
         assert_eq!(slot.blob.spool.hash_of_start(len as u64).unwrap(), Digest::of(&body[..len]), "{len}");
@@ -161,7 +178,7 @@ async fn an_upload_that_is_longer_than_memory_takes_that_of_one_chunk() {
     let staging = staging(&folder);
     let budget = &staging.rooms.budget;
     let slot = open(&staging, 0, budget.limit(Account::Uploads) + 1, false).await.unwrap();
-    slot.append(slot.resume().0, &noise(3 * CHUNK, 0)).await.unwrap();
+    append(&slot, slot.resume().0, &noise(3 * CHUNK, 0)).await;
     assert!(!slot.blob.spool.is_in_memory() && slot.blob.filled() == 3 * CHUNK);
     assert!(budget.try_claim(Account::Uploads, budget.limit(Account::Uploads)).is_some());
     assert!(budget.try_claim(Account::Chunks, budget.limit(Account::Chunks) - CHUNK).is_some());
@@ -265,7 +282,7 @@ async fn a_trickle_of_bytes_and_offers_counts_as_idle() {
     let (folder, span) = (tempfile::tempdir().unwrap(), Duration::from_millis(100));
     let slot = open(&staging(&folder), 0, 400, false).await.unwrap();
     tokio::time::advance(2 * span).await;
-    slot.append(slot.resume().0, &[0]).await.unwrap();
+    append(&slot, slot.resume().0, &[0]).await;
     assert!(slot.is_in_memory() && slot.has_idled_for(span));
 }
 

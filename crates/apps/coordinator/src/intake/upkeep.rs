@@ -9,9 +9,9 @@ use tokio::time::sleep;
 use wardround_identity::Digest;
 use wardround_ledger::Command;
 
-use super::store::BatchStore;
 use crate::log::{Log, LogView};
 use crate::resources::signals::StudySignals;
+use crate::store::batches::BatchStore;
 
 pub async fn run(log: Arc<Log>, store: Arc<BatchStore>) {
     let tell = log.signals().for_each_study(|signals| tell_the_log(signals, log.clone(), store.clone()));

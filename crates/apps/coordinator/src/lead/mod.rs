@@ -21,12 +21,12 @@ use wardround_protocol::{RoundId, Stage, Timing, Work};
 
 use self::finish::Finisher;
 use self::watch::Watch;
-use crate::intake::store::BatchStore;
 use crate::log::Log;
 use crate::log::lifecycle::Lifecycle;
 use crate::peers::gossip::Gossip;
 use crate::peers::presence::{Presence, TimeToMove};
 use crate::resources::signals::StudySignals;
+use crate::store::batches::BatchStore;
 use crate::store::shares::Shares;
 use crate::upkeep::reconfiguration::Reconfiguration;
 use crate::upkeep::space::Gauge;

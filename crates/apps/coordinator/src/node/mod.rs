@@ -20,7 +20,8 @@ use crate::config::Config;
 use crate::config::sum_tap::SumTap;
 use crate::health::monitor::{self, Monitor};
 use crate::health::sickness::Watchdog;
-use crate::intake::accumulate::Batcher;
+use crate::intake::accumulator::Accumulating;
+use crate::intake::batcher::Batcher;
 use crate::intake::copier::Copier;
 use crate::intake::formats::Formats;
 use crate::intake::gatherer::Gatherer;
@@ -318,6 +319,9 @@ impl Node {
                 lifecycle: lifecycle.clone(),
             }
             .run(),
+        );
+        tasks.spawn(
+            Accumulating { log: self.view.clone(), gossip: gossip.clone(), intake: intake.clone() }.run(),
         );
         tasks.spawn(Copier::new(self.view.clone(), gossip.clone(), lifecycle.clone(), intake.clone()).run());
         tasks.spawn(intake::upkeep::run(log.clone(), intake.store.clone()));

@@ -13,13 +13,13 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tracing::warn;
-use wardround_identity::Digest;
+use wardround_identity::{Digest, Name};
 use wardround_ledger::{BootId, NodeId};
 use wardround_protocol::{NodeStatus, RoundId, Timing};
 
 use super::failures::Failures;
 use super::vitals::{Probe, Vitals};
-use super::{Peer, Peers, Report};
+use super::{Peer, Peers, Place, Report};
 use crate::peers::presence::Presence;
 use crate::peers::training_reports::StudyReports;
 use crate::resources::throttle::Throttle;
@@ -107,6 +107,21 @@ impl Gossip {
             .borrow()
             .values()
             .any(|report| report.status.sickness.is_none() && report.uploads.contains(upload))
+    }
+
+    /// Where the working peers have this site's upload, if the round's uploads take turns.
+    pub fn places_of(&self, round: RoundId, site: &Name) -> impl Iterator<Item = Place> + use<> {
+        let reports = self.reports.borrow();
+        let working =
+            reports.values().filter(|report| report.status.sickness.is_none() && !report.status.leaving);
+        Vec::from_iter(working.filter_map(|report| report.places.get(&round)?.get(site).copied())).into_iter()
+    }
+
+    /// The most offers of this round that wait at any peer.
+    pub fn most_waiting(&self, round: RoundId) -> usize {
+        let reports = self.reports.borrow();
+        let places = reports.values().filter_map(|report| report.places.get(&round));
+        places.map(|sites| sites.values().filter(|place| !place.is_staged()).count()).max().unwrap_or(0)
     }
 
     /// How many whole uploads wait for a verdict at the peers.

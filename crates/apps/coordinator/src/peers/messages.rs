@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Digest, RoundTrip, Time};
+use wardround_identity::{Digest, Name, RoundTrip, Time};
 use wardround_ledger::{BootId, Cursors, Handover, Ledger, NodeId};
 use wardround_protocol::{NodeStatus, RoundId};
 
@@ -163,6 +163,7 @@ pub struct Report {
     pub uploads: BTreeSet<Digest>,
     /// How many chunks this node has of each upload that is under way, by its key.
     pub copies: BTreeMap<Digest, usize>,
+    pub places: Places,
     /// The rounds whose uploads it turns away for want of disk space, each with the free space that it needs.
     pub lacks_room: Vec<(RoundId, u64)>,
     pub status: NodeStatus,
@@ -178,12 +179,30 @@ pub struct Report {
     pub revocations: BTreeSet<wardround_ledger::KitRevocation>,
 }
 
+/// Where a node has each site's upload, in the rounds whose uploads take turns.
+pub type Places = BTreeMap<RoundId, BTreeMap<Name, Place>>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Place {
+    /// The site has offered it with its proof, and the node has not taken it.
+    Waiting,
+    Arriving,
+    /// Its hash and its proof hold.
+    Verified,
+}
+
+impl Place {
+    pub fn is_staged(self) -> bool {
+        self != Self::Waiting
+    }
+}
+
 impl Report {
     /// Cuts an aggregator's report down to what does little harm if it is a lie: which enrolled sites poll it, and how
     /// far they have got.
     pub fn keep_what_is_safe(&mut self, ledger: &Ledger) {
         // No node may wait for an upload or a batch that an aggregator claims to have, or fetch it there.
-        (self.batches, self.uploads, self.copies, self.lacks_room) = Default::default();
+        (self.batches, self.uploads, self.copies, self.places, self.lacks_room) = Default::default();
         // Each study that is named gets a list, which is as long as the greatest number in it.
         let enrolled = ledger.roster().sites().count();
         self.sites.retain(|(study, _)| study.is_none_or(|study| ledger.studies().get(study).is_some()));

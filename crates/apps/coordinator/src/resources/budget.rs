@@ -56,29 +56,48 @@ impl Budget {
 
     /// Sets memory aside for this many invited sites, so that a node with thousands of them holds fewer uploads whole.
     pub fn claim_for_sites(&self, sites: usize) -> Claim {
-        let bytes = (sites * BYTES_PER_SITE).min(self.limit(Account::Uploads) / LIMIT_PER_BYTE_FOR_SITES);
-        self.spent.send_modify(|spent| spent[Account::Uploads as usize] += bytes);
-        Claim { budget: self.clone(), account: Account::Uploads, bytes }
+        self.overdraw((sites * BYTES_PER_SITE).min(self.limit(Account::Uploads) / LIMIT_PER_BYTE_FOR_SITES))
     }
 
     pub fn limit(&self, account: Account) -> usize {
         self.limits[account as usize]
     }
 
+    pub fn free(&self, account: Account) -> usize {
+        self.limit(account).saturating_sub(self.spent.borrow()[account as usize])
+    }
+
+    /// Takes memory for uploads even if there is none, for something that is about to free more.
+    pub fn overdraw(&self, bytes: usize) -> Claim {
+        self.spent.send_modify(|spent| spent[Account::Uploads as usize] += bytes);
+        Claim { budget: self.clone(), account: Account::Uploads, bytes }
+    }
+
     pub fn try_claim(&self, account: Account, bytes: usize) -> Option<Claim> {
+        self.try_claim_leaving(account, bytes, 0)
+    }
+
+    /// Takes the bytes only if `leaving` more are free.
+    pub fn try_claim_leaving(&self, account: Account, bytes: usize, leaving: usize) -> Option<Claim> {
         let mut fits = false;
         // Nobody waits for more to be spent, so nobody is woken.
         self.spent.send_if_modified(|spent| {
-            fits = bytes <= self.limit(account).saturating_sub(spent[account as usize]);
+            fits =
+                bytes.saturating_add(leaving) <= self.limit(account).saturating_sub(spent[account as usize]);
             spent[account as usize] += if fits { bytes } else { 0 };
             false
         });
         fits.then(|| Claim { budget: self.clone(), account, bytes })
     }
 
+    /// Changes when memory is given back.
+    pub fn changes(&self) -> watch::Receiver<[usize; 3]> {
+        self.spent.subscribe()
+    }
+
     /// Waits until one of the accounts has room, and takes the first that has.
     pub async fn until_claimed(&self, accounts: &[Account], bytes: usize) -> Claim {
-        let mut changes = self.spent.subscribe();
+        let mut changes = self.changes();
         loop {
             if let Some(claim) = accounts.iter().find_map(|&account| self.try_claim(account, bytes)) {
                 return claim;

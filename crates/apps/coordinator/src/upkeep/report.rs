@@ -9,7 +9,7 @@ use wardround_protocol::NodeStatus;
 use wardround_protocol::release::{RELEASE, formats};
 
 use super::space::Gauge;
-use crate::intake::Intake;
+use crate::intake::{Intake, queue};
 use crate::log::LogView;
 use crate::log::lifecycle::Lifecycle;
 use crate::peers::Report;
@@ -40,6 +40,7 @@ impl Reporter {
             batches: self.intake.store.ids(),
             uploads: self.intake.staging.whole_hashes(),
             copies: self.intake.store.resumable().iter().map(|it| (it.key, it.spool.chunks())).collect(),
+            places: queue::places(&self.intake),
             lacks_room: self.intake.staging.rooms.lacks(),
             status: self.status(),
             may_vote: self.lifecycle.votes_with_its_models(&self.log),

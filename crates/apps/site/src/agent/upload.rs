@@ -17,6 +17,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 use tracing::{info, warn};
+use wardround_client::Hints;
 use wardround_client::failover::{Activity, Link, Nodes, Outcome, Route, UploadPieces};
 use wardround_model::Stored;
 use wardround_protocol::{
@@ -43,6 +44,14 @@ pub(super) struct Uploader<L> {
 /// The bytes of the round's trailer, once they are made and on disk.
 pub(super) type Trailer = watch::Sender<Option<Bytes>>;
 
+/// What one delivery carries from each try to the next.
+struct Tries {
+    may_skip_offer: bool,
+    link_ms: u64,
+    /// How many offers have been told to wait.
+    waits: u32,
+}
+
 enum Ending {
     Accepted(Box<Receipt>),
     /// The upload waits at a node for those of the site's mates.
@@ -55,6 +64,8 @@ enum Ending {
 const PIECE_BYTES: usize = 64 * 1024;
 /// The words are read this many bytes at a time, while those before them are sent.
 const READ_BYTES: u64 = 1 << 20;
+/// After so many answers to wait, the site offers again only when it has its proof.
+const MOST_WAITS_WHILE_PROVING: u32 = 3;
 /// The least rate at which a node checks a whole upload, syncs it and copies it to a peer, which all precede its receipt.
 const ACCEPTED_BYTES_PER_MS: u64 = 10_000;
 
@@ -97,13 +108,14 @@ impl<L: Link> Uploader<L> {
             false => Route::among_replicas(&self.nodes),
         };
         let (round, is_new) = (upload.round, !self.outgoing.predates_boot && self.outgoing.trailer.is_none());
-        let mut may_skip_offer = is_new && self.nodes.is_at_the_leader();
+        let link_ms = stopwatch.expected().map_or(0, |time| time.as_millis() as u64);
+        let mut tries = Tries { may_skip_offer: is_new && self.nodes.is_at_the_leader(), link_ms, waits: 0 };
         let mut stopwatch = Some(stopwatch);
         // The wait for the site's mates says nothing about its link.
         let mut note_arrival =
             || stopwatch.take().map(|it| self.nodes.note_upload_time(it.arrived())).is_some();
         loop {
-            match self.attempt(&mut route, closed, std::mem::take(&mut may_skip_offer)).await? {
+            match self.attempt(&mut route, closed, &mut tries).await? {
                 None => continue,
                 // An aggregator has the cluster key, so it could sign any receipt. The verdict must come from a replica.
                 Some(Ending::Accepted(_) | Ending::Refused(_)) if route.leave_aggregator() => {
@@ -157,22 +169,24 @@ impl<L: Link> Uploader<L> {
         &self,
         route: &mut Route<'_, L>,
         closed: &CancellationToken,
-        may_skip_offer: bool,
+        tries: &mut Tries,
     ) -> Result<Option<Ending>, Stopped> {
         let Outgoing { upload, size, .. } = &self.outgoing;
         let next_offer = Instant::now() + OFFER_HOLD / 10;
-        let skips_offer = may_skip_offer && route.link().may_skip_offer(upload);
+        let hints = Hints { proving: self.trailer.borrow().is_none(), link_ms: tries.link_ms };
+        let skips_offer = std::mem::take(&mut tries.may_skip_offer) && route.link().may_skip_offer(upload);
         let answer = match skips_offer {
             true => Outcome::Answered(Offer::SendFrom(0)),
-            false => route.attempt(|link, _| link.offer(upload)).await?,
+            false => route.attempt(|link, _| link.offer(upload, hints)).await?,
         };
         let offset = match answer {
             Outcome::Answered(Offer::Accepted(receipt)) => return Ok(Some(Ending::Accepted(receipt))),
             Outcome::Answered(Offer::SendFrom(0)) if route.turn_back() => return Ok(None),
             Outcome::Answered(Offer::SendFrom(offset)) => offset,
             Outcome::Answered(Offer::Wait) => {
-                // A node that has held the offer is short of room, which words without their proof would only fill.
-                if next_offer.elapsed() > OFFER_HOLD / 2 {
+                // Nodes that hold an offer or all pass it on are short of room, which words without their proof would only fill.
+                tries.waits += 1;
+                if next_offer.elapsed() > OFFER_HOLD / 2 || tries.waits >= MOST_WAITS_WHILE_PROVING {
                     let trailer = trailer_within(&self.trailer, 2 * self.nodes.timing.give_up());
                     _ = closed.run_until_cancelled(trailer).await;
                 }

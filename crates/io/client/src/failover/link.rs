@@ -13,7 +13,7 @@ use wardround_protocol::{
     UploadQuery, Version,
 };
 
-use crate::{Error, Node};
+use crate::{Error, Hints, Node};
 
 /// A request's body. The agent takes each piece that is drawn as progress. An error breaks the connection.
 pub type UploadPieces = BoxStream<'static, io::Result<Bytes>>;
@@ -31,7 +31,11 @@ pub trait Link: Sized + Send + Sync + 'static {
 
     fn send(&self, message: &SiteMessage) -> impl Future<Output = Result<(), Error>> + Send;
 
-    fn offer(&self, upload: &Signed<Upload>) -> impl Future<Output = Result<Offer, Error>> + Send;
+    fn offer(
+        &self,
+        upload: &Signed<Upload>,
+        hints: Hints,
+    ) -> impl Future<Output = Result<Offer, Error>> + Send;
 
     /// Whether the site may send this upload without offering it first. A link that watches offers learns of it here.
     fn may_skip_offer(&self, _: &Signed<Upload>) -> bool {
@@ -78,8 +82,8 @@ impl Link for Node {
         Node::send(self, message).await
     }
 
-    async fn offer(&self, upload: &Signed<Upload>) -> Result<Offer, Error> {
-        Node::offer(self, upload).await
+    async fn offer(&self, upload: &Signed<Upload>, hints: Hints) -> Result<Offer, Error> {
+        Node::offer_with(self, upload, hints).await
     }
 
     async fn upload(&self, query: UploadQuery, rest: UploadPieces) -> Result<Offer, Error> {

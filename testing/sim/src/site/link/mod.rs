@@ -92,7 +92,7 @@ impl Link for Watched {
         Ok(())
     }
 
-    async fn offer(&self, upload: &Signed<Upload>) -> Result<Offer, Error> {
+    async fn offer(&self, upload: &Signed<Upload>, hints: wardround_client::Hints) -> Result<Offer, Error> {
         self.actor.until(|state| state.caught != Some(upload.body.round)).await;
         self.actor.state.send_modify(|state| _ = state.offered.insert(upload.body.round, upload.clone()));
         let garbage = self.actor.state.borrow().newest.trained_as;
@@ -100,7 +100,7 @@ impl Link for Watched {
         if self.actor.state.borrow().withholds_upload() {
             return Ok(Offer::SendFrom(self.actor.state.borrow().collected_bytes(&upload.body)));
         }
-        self.offer_now(upload).await
+        self.offer_with(upload, hints).await
     }
 
     /// A site with a part in the scenario is caught at its offer.
@@ -192,8 +192,17 @@ impl Watched {
     }
 
     pub async fn offer_now(&self, upload: &Signed<Upload>) -> Result<Offer, Error> {
+        self.offer_with(upload, Default::default()).await
+    }
+
+    async fn offer_with(
+        &self,
+        upload: &Signed<Upload>,
+        hints: wardround_client::Hints,
+    ) -> Result<Offer, Error> {
         let request = Request::Offer(upload.body.clone());
-        let offer = self.exchange(request, upload, self.node.offer(upload), Reply::of_offer).await?;
+        let offer =
+            self.exchange(request, upload, self.node.offer_with(upload, hints), Reply::of_offer).await?;
         self.actor.note_answer(upload.body.round, &offer).await;
         Ok(offer)
     }

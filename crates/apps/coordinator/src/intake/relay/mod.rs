@@ -25,10 +25,11 @@ use wardround_protocol::{RoundId, Slice, Upload, UploadFormat};
 
 pub use self::receive::{Deliveries, Delivery};
 pub use self::send::send;
-use super::blob::Blob;
+use super::Intake;
+use super::path::Load;
 use super::slot::Slot;
-use super::{Intake, suits_aggregators};
 use crate::peers::WantedRow;
+use crate::store::batches::blob::Blob;
 
 /// The most uploads in one sum, and the most bytes that their trailers and slices may take.
 const MOST_UPLOADS: usize = 64;
@@ -61,7 +62,7 @@ pub fn is_allowed(ledger: &Ledger, aggregator: NodeId, round: RoundId, format: &
     config.aggregators.contains(&aggregator)
         && !study.has_barred(aggregator)
         && study.charter.body.privacy.is_none()
-        && suits_aggregators(format.body_bytes(1) as usize, open.invited(), config.replicas.len())
+        && Load::of(ledger, open, format.body_bytes(1) as usize).suits_aggregators()
         && head_bytes_of(format, format.trailer_bytes(1) as usize) <= MAX_HEAD_BYTES / 4
 }
 

@@ -14,9 +14,7 @@ use wardround_net::blocking;
 use wardround_protocol::{RoundId, UploadFormat};
 
 use super::{MAX_HEAD_BYTES, MOST_UPLOADS, evidence, is_allowed};
-use crate::intake::blob::Blob;
 use crate::intake::slot::Proven;
-use crate::intake::store::BatchStore;
 use crate::intake::verifier::MOST_TOGETHER;
 use crate::intake::{Intake, commitments_of};
 use crate::log::LogView;
@@ -24,6 +22,8 @@ use crate::peers::chunk_transfer::Reader;
 use crate::peers::{SumHead, SummedUpload};
 use crate::resources::pieces::place_of;
 use crate::resources::study_queues::StudyQueues;
+use crate::store::batches::BatchStore;
+use crate::store::batches::blob::Blob;
 
 /// An aggregator's sum, whose sites' proofs this replica has verified.
 pub struct Delivery {

@@ -15,7 +15,6 @@ use wardround_net::blocking;
 use wardround_protocol::{RoundId, UploadFormat};
 
 use super::{MAX_HEAD_BYTES, MOST_UPLOADS, Parts, evidence, head_bytes_of};
-use crate::intake::blob::Blob;
 use crate::intake::slot::Slot;
 use crate::intake::sum::SumError;
 use crate::intake::{Intake, commitments_of};
@@ -23,6 +22,7 @@ use crate::log::Log;
 use crate::peers::chunk_transfer::{CHUNKS_IN_FLIGHT, Pieces};
 use crate::peers::gossip::Gossip;
 use crate::peers::{SumHead, SumLabel, SummedUpload};
+use crate::store::batches::blob::Blob;
 
 /// A proven upload waits for the others for this part of the time box at most, which is half of the grace after a deadline.
 const BOX_PER_WAIT: u32 = 100;

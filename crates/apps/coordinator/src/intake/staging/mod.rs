@@ -9,22 +9,26 @@ use std::sync::Arc;
 use std::{io, mem};
 
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, OwnedMutexGuard, watch};
 use tokio::time::{Instant, timeout_at};
 use wardround_identity::{Digest, Name, Signed};
 use wardround_ledger::{ProvenUpload, Verdict};
 use wardround_protocol::{Cursor, Refusal, RoundId, Stage, Timing, Upload};
 
 pub use self::rooms::Rooms;
+use super::accumulator::{Accumulator, Part};
+use super::path::UploadPath;
+use super::queue::{Offers, Queue};
 use super::slot::{Ending, Proven, Size, Slot};
-use super::store::BatchStore;
 use crate::resources::budget::Account;
+use crate::store::batches::BatchStore;
 
 /// With this many uploads in a batch, its copy costs a sixteenth of what receiving them does.
 pub const ENOUGH_FOR_A_BATCH: usize = 16;
 
 pub struct Staging {
     pub rooms: Rooms,
+    pub offers: Offers,
     store: Arc<BatchStore>,
     slots: Mutex<Slots>,
     /// Notified when a slot is added to [`Slots::new`].
@@ -38,7 +42,14 @@ pub struct Staging {
 #[derive(Default)]
 struct Arrivals {
     whole: Notify,
+    verified: watch::Sender<()>,
     proven: Notify,
+    /// Held while uploads are added into an accumulator, and while those of a batch are chosen.
+    adding: Arc<tokio::sync::Mutex<()>>,
+    /// The sites in the batch that is being made. Their uploads stay as they are.
+    in_batch: Mutex<BTreeSet<Name>>,
+    /// The last round in which an accumulator of several teams had to be dropped.
+    lost_in: Mutex<Option<u64>>,
 }
 
 #[derive(Default)]
@@ -53,8 +64,8 @@ struct Slots {
 
 impl Staging {
     pub fn new(rooms: Rooms, store: Arc<BatchStore>) -> Self {
-        let (slots, opened, arrivals, last_turned_away) = Default::default();
-        Self { rooms, store, slots, opened, arrivals, last_turned_away }
+        let (offers, slots, opened, arrivals, last_turned_away) = Default::default();
+        Self { rooms, offers, store, slots, opened, arrivals, last_turned_away }
     }
 
     pub fn slot(&self, site: &Name, round: RoundId) -> Option<Arc<Slot>> {
@@ -67,34 +78,30 @@ impl Staging {
     }
 
     /// The site's slot for this round, which may be for other bytes. `None` if there is no room yet.
-    /// An upload that `is_stored` will be a batch by itself, if its copies keep up.
+    /// Only an upload that is [queued](UploadPath::Queued) asks its `queue`.
     pub async fn open(
         &self,
         upload: &Signed<Upload>,
         size: Size,
-        is_stored: bool,
+        path: UploadPath,
+        queue: Option<&Queue<'_>>,
     ) -> io::Result<Option<Arc<Slot>>> {
         let (site, round) = (&upload.body.site, upload.body.round_id());
         if let Some(slot) = self.slot(site, round) {
             return Ok(Some(slot));
         }
-        let Some(new) = self.rooms.find(self, upload, size, is_stored).await?.map(Arc::new) else {
+        let queue = queue.filter(|_| path == UploadPath::Queued);
+        let Some(new) = self.rooms.find(self, upload, size, path, queue).await?.map(Arc::new) else {
             *self.last_turned_away.lock() = Some(Instant::now());
             return Ok(None);
         };
-        if is_stored {
+        if path == UploadPath::Stored {
             *new.copied.lock() = Some(0);
             new.blob.sync_as_it_grows();
         }
-        Ok(self.insert(new))
-    }
-
-    /// Like [`Self::open`], for an aggregator. It keeps its uploads until their round ends, so none may stay in memory.
-    pub async fn open_on_disk(&self, upload: &Signed<Upload>, size: Size) -> io::Result<Option<Arc<Slot>>> {
-        if let Some(slot) = self.slot(&upload.body.site, upload.body.round_id()) {
-            return Ok(Some(slot));
-        }
-        Ok(self.rooms.on_disk(self, upload, size, false).await?.and_then(|new| self.insert(Arc::new(new))))
+        let slot = self.insert(new);
+        self.offers.forget(&upload.body);
+        Ok(slot)
     }
 
     fn insert(&self, new: Arc<Slot>) -> Option<Arc<Slot>> {
@@ -136,8 +143,21 @@ impl Staging {
         slots.into_iter().filter(|slot| slot.take_unverified()).take(most).collect()
     }
 
+    pub fn note_verified(&self, slot: &Slot) {
+        slot.note_verified();
+        self.arrivals(slot.upload.body.study).verified.send_replace(());
+    }
+
+    /// Changes when one of the study's uploads has been verified.
+    pub fn verified(&self, study: Digest) -> watch::Receiver<()> {
+        self.arrivals(study).verified.subscribe()
+    }
+
     pub fn note_proven(&self, slot: &Slot, upload: ProvenUpload) {
         slot.note_proven(upload);
+        if slot.path == UploadPath::Queued {
+            self.rooms.want_memory_if_scarce();
+        }
         self.arrivals(slot.upload.body.study).proven.notify_one();
     }
 
@@ -178,11 +198,49 @@ impl Staging {
         }
     }
 
+    /// Keeps these uploads out of further accumulators, until the next call. It adds those that share an accumulator with
+    /// them, and leaves out an accumulator that still has a parked one. The result is in the order of [`Part::all_of`].
+    pub async fn take_for_a_batch(&self, study: Digest, uploads: Vec<Proven>) -> Vec<Proven> {
+        let arrivals = self.arrivals(study);
+        let _adding = arrivals.adding.lock().await;
+        let proven = |part: Part| part.slots.iter().map(Slot::proven).collect::<Option<Vec<_>>>();
+        let parts = Part::all_of(uploads.iter().map(|it| &it.slot));
+        let uploads = Vec::from_iter(parts.into_iter().filter_map(proven).flatten());
+        *arrivals.in_batch.lock() = uploads.iter().map(|it| it.slot.upload.body.site.clone()).collect();
+        uploads
+    }
+
+    pub fn is_in_a_batch(&self, slot: &Slot) -> bool {
+        self.arrivals(slot.upload.body.study).in_batch.lock().contains(&slot.upload.body.site)
+    }
+
+    /// There is none while a batch's uploads are being chosen.
+    pub fn lock_for_adding(&self, study: Digest) -> Option<OwnedMutexGuard<()>> {
+        self.arrivals(study).adding.clone().try_lock_owned().ok()
+    }
+
+    /// Has the accumulator take the place of these uploads' bytes, unless one of them has been closed meanwhile.
+    pub fn join(&self, slots: &[Arc<Slot>], accumulator: Accumulator) {
+        let (accumulator, closed) = (Arc::new(accumulator), || slots.iter().find(|slot| slot.is_closed()));
+        if closed().is_none() {
+            for slot in slots {
+                self.store.discard(&slot.blob);
+                slot.join(accumulator.clone());
+            }
+            closed().inspect(|slot| self.close(slot, Verdict::Again));
+        }
+    }
+
+    pub fn has_lost_an_accumulator(&self, round: RoundId) -> bool {
+        *self.arrivals(round.study).lost_in.lock() == Some(round.number)
+    }
+
     /// Whether an offer has found no room since then, or the study's whole uploads take half of the memory or make a good batch.
     pub fn has_lacked_room(&self, study: Digest, since: Instant) -> bool {
-        let whole = self.of_study(study).into_iter().filter(|slot| slot.is_whole());
-        let (in_memory, on_disk): (Vec<_>, Vec<_>) = whole.partition(|slot| slot.is_in_memory());
-        let bytes: usize = in_memory.iter().map(|slot| slot.size.body).sum();
+        let slots = self.of_study(study);
+        let whole = Part::all_of(slots.iter().filter(|slot| slot.is_whole()));
+        let (in_memory, on_disk): (Vec<_>, Vec<_>) = whole.into_iter().partition(Part::is_in_memory);
+        let bytes: usize = in_memory.iter().map(|part| part.blob.len()).sum();
         *self.last_turned_away.lock() > Some(since)
             || bytes > self.rooms.budget.limit(Account::Uploads) / 2
             || on_disk.len() >= ENOUGH_FOR_A_BATCH
@@ -197,7 +255,7 @@ impl Staging {
         self.all().iter().filter(|slot| slot.is_whole()).map(|slot| slot.upload.body.hash).collect()
     }
 
-    /// Drops the upload's bytes, and tells whoever waits.
+    /// Drops the upload's bytes, and tells whoever waits. The other uploads in its accumulator must come again.
     pub fn close(&self, slot: &Arc<Slot>, ending: impl Into<Ending>) {
         let ending = ending.into();
         if matches!(ending, Ending::Judged(Verdict::Refused(Refusal::HashMismatch))) {
@@ -206,6 +264,13 @@ impl Staging {
         self.store.discard(&slot.blob);
         self.forget(slot);
         slot.close(ending);
+        for other in slot.accumulator().iter().flat_map(|it| it.slots()).filter(|it| !it.is_closed()) {
+            if other.proven().is_some() {
+                *self.arrivals(other.blob.round.study).lost_in.lock() = Some(other.blob.round.number);
+            }
+            self.forget(&other);
+            other.close(Verdict::Again);
+        }
     }
 
     /// Refuses an upload for good. Its slot stays, to give the same answer again.
@@ -225,20 +290,24 @@ impl Staging {
 
     /// Drops every upload of this study that is too late at this point.
     pub fn close_before(&self, study: Digest, cursor: Cursor) {
-        self.slots
-            .lock()
-            .close_before(RoundId { study, number: cursor.round + u64::from(cursor.stage > Stage::Upload) });
+        let first_open = RoundId { study, number: cursor.round + u64::from(cursor.stage > Stage::Upload) };
+        self.slots.lock().close_before(first_open);
+        self.offers.forget_before(first_open);
     }
 
     fn arrivals(&self, study: Digest) -> Arc<Arrivals> {
         self.arrivals.lock().entry(study).or_default().clone()
     }
 
-    /// The study's uploads that take up room. The parked ones take none, and no batch waits for them.
+    /// The study's uploads that are on their way to a batch, which the parked ones are not.
     pub fn of_study(&self, study: Digest) -> Vec<Arc<Slot>> {
         let mut slots = self.all();
         slots.retain(|slot| slot.upload.body.study == study && !slot.is_closed() && !slot.is_parked());
         slots
+    }
+
+    fn has_other_studies(&self, study: Digest) -> bool {
+        self.slots.lock().by_site.keys().any(|(other, _)| *other != study)
     }
 
     pub fn all(&self) -> Vec<Arc<Slot>> {

@@ -13,22 +13,25 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use tokio::time::timeout;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
 use wardround_identity::{Digest, Name, Signed};
 use wardround_ledger::Verdict;
 use wardround_net::blocking;
 use wardround_protocol::{OFFER_HOLD, RoundId, Timing, Upload};
 
 use super::Staging;
-use crate::intake::is_small;
+use crate::intake::path::{UploadPath, is_small};
+use crate::intake::queue::{Queue, Turn};
 use crate::intake::slot::{Size, Slot};
-use crate::intake::store::{BatchStore, key_of};
 use crate::peers::chunk_transfer::chunking;
 use crate::resources::budget::{Account, Budget, Claim};
 use crate::resources::study_queues::StudyQueues;
 use crate::resources::throttle::Throttle;
+use crate::store::batches::appender::RUN_CHUNKS;
+use crate::store::batches::{BatchStore, key_of};
 
-/// An upload is held in memory only if this many fit. With fewer, their sums would cost more writes than the uploads.
+/// An upload that is not queued is held in memory only if this many fit. With fewer, their sums would cost more writes than the uploads.
 const LEAST_UPLOADS_IN_MEMORY: usize = 5;
 /// Full memory that takes in less than this is waiting for its sites' links, not for this node's cores or its own link.
 const BUSY_BYTES_PER_S: u64 = 100 << 20;
@@ -54,18 +57,43 @@ pub struct Rooms {
     turned_away: parking_lot::Mutex<BTreeMap<(Digest, Name), u64>>,
     /// For each study whose last offer found the disk too full: when that was, its round, and the free space that it needed.
     lacks: parking_lot::Mutex<BTreeMap<Digest, (tokio::time::Instant, RoundId, u64)>>,
+    memory_is_wanted: Notify,
     throttle: Arc<Throttle>,
     timing: Timing,
 }
 
 impl Rooms {
     pub fn new(budget: Budget, store: Arc<BatchStore>, throttle: Arc<Throttle>, timing: Timing) -> Self {
-        let (queues, received, wave, turned_away, lacks) = Default::default();
-        Self { budget, store, queues, received, wave, turned_away, lacks, throttle, timing }
+        let (queues, received, wave, turned_away, lacks, memory_is_wanted) = Default::default();
+        Self { budget, store, queues, received, wave, turned_away, lacks, memory_is_wanted, throttle, timing }
     }
 
     pub fn note_received(&self, slot: &Slot, bytes: usize) {
         self.received[usize::from(!slot.is_in_memory())].fetch_add(bytes as u64, Relaxed);
+    }
+
+    /// Memory for a further two runs of chunks, with which the disk and the link work at once. It leaves half for the first
+    /// chunks of other uploads.
+    pub fn for_runs_of(&self, slot: &Slot) -> Option<Claim> {
+        let bytes = 2 * RUN_CHUNKS * slot.blob.spool.chunking().len_of(0);
+        let half = self.budget.limit(Account::Chunks) / 2;
+        (!slot.blob.spool.is_in_memory())
+            .then(|| self.budget.try_claim_leaving(Account::Chunks, bytes, half))?
+    }
+
+    /// Asks for room to be made ahead of need, if over half of the memory is taken.
+    pub fn want_memory_if_scarce(&self) {
+        let is_scarce = |account| self.budget.free(account) < self.budget.limit(account) / 2;
+        if is_scarce(Account::Uploads)
+            || is_scarce(Account::SmallUploads)
+            || wardround_threads::is_simulated()
+        {
+            self.memory_is_wanted.notify_one();
+        }
+    }
+
+    pub async fn until_memory_is_wanted(&self) {
+        self.memory_is_wanted.notified().await;
     }
 
     /// Whether to send a site on to the next replica, because this one is taking its `share` of long uploads already. A few
@@ -91,9 +119,17 @@ impl Rooms {
         staging: &Staging,
         upload: &Signed<Upload>,
         size: Size,
-        is_stored: bool,
+        path: UploadPath,
+        queue: Option<&Queue<'_>>,
     ) -> io::Result<Option<Slot>> {
-        let (round, slot) = (upload.body.round_id(), self.look(staging, upload, size, is_stored).await?);
+        if path == UploadPath::Relayed {
+            return self.on_disk(staging, upload, size, path).await;
+        }
+        let (round, slot) = (upload.body.round_id(), self.look(staging, upload, size, path, queue).await?);
+        if slot.is_none() && queue.is_some_and(|queue| !matches!(queue.turn(), Turn::Go { .. })) {
+            return Ok(None);
+        }
+        let is_stored = path == UploadPath::Stored;
         // Uploads that go into a sum will give their room up.
         let may_get_room = !is_stored && !staging.of_study(round.study).is_empty();
         if slot.is_some() || may_get_room || self.store.has_room_for(round, size.body, is_stored).await? {
@@ -110,47 +146,88 @@ impl Rooms {
         staging: &Staging,
         upload: &Signed<Upload>,
         size: Size,
-        is_stored: bool,
+        path: UploadPath,
+        queue: Option<&Queue<'_>>,
     ) -> io::Result<Option<Slot>> {
         let (study, key) = (upload.body.study, key_of(&upload.body));
-        let is_long =
-            !is_small(size.body) && size.body > self.budget.limit(Account::Uploads) / LEAST_UPLOADS_IN_MEMORY;
-        let belongs_on_disk = is_stored
+        let is_long = queue.is_none()
+            && !is_small(size.body)
+            && size.body > self.budget.limit(Account::Uploads) / LEAST_UPLOADS_IN_MEMORY;
+        let belongs_on_disk = path == UploadPath::Stored
             || self.store.loose(key).is_some()
             || is_long && staging.of_study(study).len() < MOST_UPLOADS_WHILE_BUSY;
-        if belongs_on_disk && let Some(slot) = self.on_disk(staging, upload, size, is_stored).await? {
+        if belongs_on_disk && let Some(slot) = self.on_disk(staging, upload, size, path).await? {
             return Ok(Some(slot));
         }
-        let accounts = &[Account::Uploads, Account::SmallUploads][..if is_small(size.body) { 2 } else { 1 }];
-        let queue = self.queues.of(study);
-        let mut waiting = pin!(queue.then(self.budget.until_claimed(accounts, size.body)));
+        let mut waiting = pin!(self.until_claimed(study, size, queue));
         let before = self.received.each_ref().map(|bytes| bytes.load(Relaxed));
         let (site, round) = ((study, upload.body.site.clone()), upload.body.round);
-        let has_proven = self.turned_away.lock().get(&site) == Some(&round);
+        let has_proven = queue.is_some() || self.turned_away.lock().get(&site) == Some(&round);
+        let has_its_turn = || queue.is_none_or(|queue| matches!(queue.turn(), Turn::Go { .. }));
         const LOOKS: u32 = 4;
         for _ in 0..LOOKS {
             if let Ok(memory) = timeout(OFFER_HOLD / LOOKS, &mut waiting).await {
+                let Some(memory) = memory else { return Ok(None) };
                 let blob = self.store.begin(upload.body.round_id(), key, size.body, true)?;
                 blob.take_over().await?;
-                return Ok(Some(Slot::new(upload.clone(), size, blob, memory)));
+                return Ok(Some(Slot::new(upload.clone(), size, path, blob, memory)));
             }
-            self.evict_stalled(staging, has_proven).await?;
+            if has_its_turn() {
+                self.memory_is_wanted.notify_one();
+                self.evict_stalled(staging, has_proven).await?;
+            }
         }
         let [to_memory, to_disk] =
             [0, 1].map(|it| (self.received[it].load(Relaxed) - before[it]) / OFFER_HOLD.as_secs());
-        let slots = staging.of_study(study);
+        let mut slots = staging.of_study(study);
+        // An accumulator's uploads have given their memory up.
+        slots.retain(|slot| slot.accumulator().is_none());
         // If peers answer late too, it is this node's own link that is slow, and more uploads would only crowd it.
         let has_use = are_mostly_filling(&slots)
             && has_use_for_more(to_memory, to_disk, slots.len())
-            && !self.throttle.is_crowded();
+            && !self.throttle.is_crowded()
+            && queue.is_none_or(|queue| queue.is_long_at(to_memory + to_disk));
         // Other studies may have all the memory.
-        if (has_use || slots.is_empty())
+        let has_none =
+            slots.is_empty() && (queue.is_none() || to_memory == 0 || staging.has_other_studies(study));
+        if (has_use || has_none)
+            && has_its_turn()
             && self.joins_the_wave(slots.iter().filter(|slot| !slot.is_in_memory()).count())
         {
-            return self.on_disk(staging, upload, size, is_stored).await;
+            return self.on_disk(staging, upload, size, path).await;
         }
         self.turned_away.lock().insert(site, round);
         Ok(None)
+    }
+
+    /// There is none if the site had better go to another node, or finish its proof first.
+    async fn until_claimed(&self, study: Digest, size: Size, queue: Option<&Queue<'_>>) -> Option<Claim> {
+        let Some(queue) = queue else {
+            let accounts = &[Account::Uploads, Account::SmallUploads][..1 + usize::from(is_small(size.body))];
+            if self.budget.free(Account::Uploads) < size.body {
+                self.memory_is_wanted.notify_one();
+            }
+            return Some(self.queues.of(study).then(self.budget.until_claimed(accounts, size.body)).await);
+        };
+        let mut freed = self.budget.changes();
+        loop {
+            let turn = queue.turn();
+            if let Turn::Go { leaving } | Turn::IfRoomIsAmple { leaving } = turn
+                && let Some(memory) = self.budget.try_claim_leaving(Account::Uploads, size.body, leaving)
+            {
+                return Some(memory);
+            }
+            match turn {
+                Turn::Elsewhere => return None,
+                Turn::Go { .. } => self.memory_is_wanted.notify_one(),
+                _ if queue.hints.proving => return None,
+                Turn::IfRoomIsAmple { .. } | Turn::Hold => {}
+            }
+            tokio::select! {
+                _ = freed.changed() => {}
+                () = sleep(self.timing.retry_pause()) => {}
+            }
+        }
     }
 
     /// Uploads go to the disk in growing waves. Links can seem slow for a moment because the node is busy, and a whole crowd
@@ -163,17 +240,22 @@ impl Rooms {
         joins
     }
 
-    pub async fn on_disk(
+    async fn on_disk(
         &self,
         staging: &Staging,
         upload: &Signed<Upload>,
         size: Size,
-        is_stored: bool,
+        path: UploadPath,
     ) -> io::Result<Option<Slot>> {
         let Some(memory) = self.chunk_for(staging, size)? else { return Ok(None) };
         let blob = self
             .store
-            .begin_if_room(upload.body.round_id(), key_of(&upload.body), size.body, is_stored)
+            .begin_if_room(
+                upload.body.round_id(),
+                key_of(&upload.body),
+                size.body,
+                path == UploadPath::Stored,
+            )
             .await?;
         // Another offer may just have begun it in memory.
         let Some(blob) = blob.filter(|it| !it.spool.is_in_memory() || it.spool.chunking().chunks() == 1)
@@ -181,7 +263,7 @@ impl Rooms {
             return Ok(None);
         };
         blob.take_over().await?;
-        Ok(Some(Slot::new(upload.clone(), size, blob, memory)))
+        Ok(Some(Slot::new(upload.clone(), size, path, blob, memory)))
     }
 
     /// If there is none, the uploads of sites that seem gone give theirs up for the next offers. They keep their files.
@@ -200,9 +282,13 @@ impl Rooms {
 
     async fn evict_stalled(&self, staging: &Staging, for_a_proven_one: bool) -> io::Result<()> {
         let is_stalled = |slot: &Arc<Slot>| {
-            slot.is_in_memory()
-                && slot.has_idled_for(self.timing.suspicion())
-                && (for_a_proven_one || !slot.has_its_words())
+            // Queued uploads get memory before their proofs only while it is ample, and a busy site may pause.
+            let patience = match slot.path {
+                UploadPath::Queued if slot.has_its_words() => self.timing.give_up(),
+                UploadPath::Queued => self.timing.failover(),
+                _ => self.timing.suspicion(),
+            };
+            slot.is_in_memory() && slot.has_idled_for(patience) && (for_a_proven_one || !slot.has_its_words())
         };
         let Some(slot) = staging.all().into_iter().find(is_stalled) else { return Ok(()) };
         let Some(chunk) = self.chunk_for(staging, slot.size)? else { return Ok(()) };

@@ -6,7 +6,6 @@
 mod arrival;
 mod cache;
 mod fetch;
-pub mod majority;
 mod model_file;
 mod new_file;
 mod reading;

@@ -18,7 +18,7 @@ use wardround_protocol::{Deal, RoundId, Stage};
 
 use super::Shares;
 use crate::peers::FileLabel;
-use crate::store::copies::{copy_to_peers, uses_the_log};
+use crate::store::copies::{self, Enough, uses_the_log};
 
 /// The deals that wait for each round's next file. A round is listed for as long as a task is making its files.
 #[derive(Default)]
@@ -91,11 +91,12 @@ impl Shares {
         })
         .await;
         let label = FileLabel::of_round(hash, round.study, round.number);
-        let (here, storing_nodes) = tokio::join!(
-            self.store.keep(label, file, bytes.clone()),
-            copy_to_peers(&self.log, &self.gossip, |peer| peer.keep_share_file(label, bytes.clone())),
-        );
-        here.map(|()| (hash, storing_nodes))
+        let (here, patience) = (self.store.keep(label, file, bytes.clone()), self.log.timing.give_up());
+        let keeping =
+            copies::keep(&self.log, &self.gossip, Enough::ToOutlastAMinority, patience, here, |peer| {
+                peer.keep_share_file(label, bytes.clone())
+            });
+        Ok((hash, keeping.await?))
     }
 }
 

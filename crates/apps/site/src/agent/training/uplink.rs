@@ -155,6 +155,11 @@ impl Speed {
 }
 
 impl Stopwatch {
+    /// How long the site's link alone should need for this upload, if that is known.
+    pub fn expected(&self) -> Option<Duration> {
+        self.uplink.time_for(self.bytes)
+    }
+
     /// Returns how long the upload took.
     pub fn arrived(mut self) -> Duration {
         self.has_arrived = true;

@@ -16,8 +16,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use parking_lot::Mutex;
-use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep, sleep_until};
 use tracing::warn;
 use wardround_identity::Digest;
@@ -25,21 +23,21 @@ use wardround_ledger::{Admission, Batch, BootId, Command, Outcome, Verdict};
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{OFFER_HOLD, RoundId, Stage, Work};
 
-use self::company::LONG_UPLOAD_BYTES;
-use super::blob::Blob;
+use super::accumulator::Part;
+use super::path::{LONG_UPLOAD_BYTES, is_small};
 use super::relay::{self, Delivery};
 use super::slot::Proven;
 use super::sum::SumError;
-use super::{Intake, commitments_of, transfer};
+use super::{Intake, commitments_of};
 use crate::intake::awaited::awaits_more_than;
 use crate::log::Log;
 use crate::log::lifecycle::Lifecycle;
 use crate::peers::gossip::Gossip;
 use crate::peers::presence::Presence;
-use crate::peers::spread::spread_patiently;
-use crate::peers::{CopyLabel, Peer, time_to_push};
 use crate::resources::signals::StudySignals;
-use crate::store::copies::{next_replicas, uses_the_log};
+use crate::store::batches::blob::Blob;
+use crate::store::batches::transfer;
+use crate::store::copies::uses_the_log;
 
 /// A batch that is quicker than this is mostly waiting for the log, so a rest after it would spare no link.
 const SHORTEST_REST: Duration = Duration::from_millis(20);
@@ -91,7 +89,8 @@ impl Batcher {
             let is_sum = !deliveries.is_empty() || !self.keep_one_that_is_copied(&mut uploads);
             // That stops the copier.
             uploads.iter().for_each(|it| *it.slot.copied.lock() = None);
-            let may_log = deliveries.is_empty() && unlogged_round != Some(round);
+            let is_as_it_came = uploads.iter().all(|it| it.slot.accumulator().is_none());
+            let may_log = deliveries.is_empty() && is_as_it_came && unlogged_round != Some(round);
             let sum = if may_log { self.sum_for_the_log(round, &uploads).await } else { None };
             let is_sum = is_sum && sum.is_none();
             let parent = last_sum.filter(|_| is_sum).and_then(|id| Some((id, self.parent(round, &id)?)));
@@ -197,7 +196,9 @@ impl Batcher {
         signals: &StudySignals,
         rest_until: Instant,
     ) -> (Vec<Proven>, Vec<Arc<Delivery>>) {
+        let staging = &self.intake.staging;
         loop {
+            staging.take_for_a_batch(signals.study, Vec::new()).await;
             let delivered = async {
                 self.intake.deliveries.until_any(signals.study).await;
                 _ = signals.keeping().wait_for(|keeping| !keeping.awaits_seal).await;
@@ -207,9 +208,14 @@ impl Batcher {
                 uploads = self.gathered_uploads(signals, rest_until) => uploads,
                 () = delivered => self.welcome_uploads(signals, Instant::now()).now_or_never().unwrap_or_default(),
             };
+            let (were_some, uploads) =
+                (!uploads.is_empty(), staging.take_for_a_batch(signals.study, uploads).await);
             let deliveries = self.intake.deliveries.welcome_beside(&uploads, signals.study, &self.log);
             if !uploads.is_empty() || !deliveries.is_empty() {
                 return (uploads, deliveries);
+            }
+            if were_some {
+                sleep(self.log.timing.retry_pause()).await;
             }
         }
     }
@@ -229,7 +235,7 @@ impl Batcher {
             let deadline = began + self.log.timing.round_trip();
             let sites = uploads.iter().map(|proven| proven.upload().site()).collect();
             if Instant::now() >= deadline
-                || !super::is_small(uploads[0].slot.size.body)
+                || !is_small(uploads[0].slot.size.body)
                 || !awaits_more_than(&self.log, &self.presence, uploads[0].slot.blob.round, &sites)
             {
                 return uploads;
@@ -300,8 +306,12 @@ impl Batcher {
     ) -> io::Result<Vec<BootId>> {
         let (round, store) = (RoundId { study: batch.study, number: batch.round }, &self.intake.store);
         let format = self.intake.formats.of_round(round).await?;
+        let own = Part::all_of(uploads.iter().map(|proven| &proven.slot));
+        if own.iter().map(|part| part.slots.len()).sum::<usize>() != uploads.len() {
+            return Err(io::Error::other("one of its uploads has been dropped"));
+        }
         let mut parts = Vec::from_iter(parent);
-        parts.extend(uploads.iter().map(|proven| (proven.slot.blob.clone(), 1)));
+        parts.extend(own.iter().map(|part| (part.blob.clone(), part.slots.len())));
         parts.extend(deliveries.iter().map(|delivery| (delivery.blob.clone(), delivery.uploads.len())));
         let sites = parts.iter().map(|(_, sites)| sites).sum();
         let sum = store.begin(round, batch.id(), commitments_of(&format, 0..sites).end, false)?;
@@ -312,69 +322,23 @@ impl Batcher {
             SumError::Write(error) => store.failed_to_write(error),
             SumError::Damaged(blob) => {
                 store.drop_damaged(&blob);
-                let lost = uploads.iter().filter(|proven| Arc::ptr_eq(&proven.slot.blob, &blob));
-                lost.for_each(|proven| self.intake.staging.close(&proven.slot, Verdict::Again));
+                let lost = own.iter().filter(|part| Arc::ptr_eq(&part.blob, &blob));
+                lost.for_each(|part| self.intake.staging.close(&part.slots[0], Verdict::Again));
                 deliveries.iter().filter(|it| Arc::ptr_eq(&it.blob, &blob)).for_each(|it| it.settle());
                 io::Error::other("one of its parts is damaged")
             }
         };
-        let making = async {
-            let blobs = Vec::from_iter(parts.iter().map(|(blob, _)| blob.clone()));
-            self.intake.adder.make_sum(&format, parts, sum.clone()).await.map_err(explain)?;
-            let (intake, format, sum) = (self.intake.clone(), format.clone(), sum.clone());
-            wardround_net::blocking(move || {
-                intake.check_new_batch(&format, &blobs, |bytes| Ok(sum.read(bytes)?))
-            })
-            .await
-        };
+        let making = async { self.intake.make_checked_sum(&format, parts, &sum).await.map_err(explain) };
         self.store(batch, &sum, making).await
     }
 
-    /// Has this node and enough peers keep the blob as this batch. It is copied while `making` still fills it.
     async fn store(
         &self,
         batch: &Batch,
         blob: &Arc<Blob>,
         making: impl Future<Output = io::Result<()>>,
     ) -> io::Result<Vec<BootId>> {
-        let (id, &Batch { maker, serial, .. }) = (batch.id(), batch);
-        let label = CopyLabel {
-            is_for_a_batch: true,
-            batch: Some(id),
-            maker_nonce: maker.nonce,
-            serial,
-            ..CopyLabel::of(blob)
-        };
-        let (is_sum, tried, refused) = (blob.key == id, Mutex::new(Vec::new()), SetOnce::new());
-        let copy = async |peer: &Peer| {
-            let is_new_there = is_sum && !tried.lock().contains(&peer.id);
-            tried.lock().extend(is_new_there.then_some(peer.id));
-            let kept = transfer::push_all(peer, label, blob, is_new_there).await;
-            // This is the peer's answer to a chunk that is damaged, which may be because this node's own is.
-            if kept.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
-                && !(is_sum && blob.is_sound().await)
-            {
-                _ = refused.set(());
-            }
-            kept
-        };
-        let there = async {
-            let (peers, timing) = (next_replicas(&self.log, &self.gossip), self.log.timing);
-            let copies = self.log.ledger().cluster_config().copies();
-            let needed = copies - usize::from(self.log.keeps_versions());
-            let patience = timing.give_up().max(time_to_push(blob.len(), timing));
-            tokio::select! {
-                boots = spread_patiently(&self.gossip, &peers, needed, Some(patience), copy) => Ok(boots),
-                _ = refused.wait() => Err(io::Error::other("a peer has found other bytes in it")),
-            }
-        };
-        let here = async {
-            making.await?;
-            self.intake.store.keep(id, blob.clone(), Some((maker, serial))).await
-        };
-        let (mut storing_nodes, ()) = tokio::try_join!(there, here)?;
-        storing_nodes.push(maker);
-        Ok(storing_nodes)
+        transfer::keep_batch(&self.log, &self.gossip, &self.intake.store, batch, blob, making).await
     }
 
     /// Uploads that got no verdict of their own stay staged for the next batch.
@@ -394,9 +358,11 @@ impl Batcher {
                 delivery.settle();
             }
         }
-        for (proven, verdict) in uploads.into_iter().zip(verdicts).filter(|(_, it)| *it != Verdict::Again) {
-            self.intake.staging.close(&proven.slot, verdict);
-        }
+        let judged =
+            Vec::from_iter(uploads.into_iter().zip(verdicts).filter(|(_, it)| *it != Verdict::Again));
+        // Each gets its own verdict before the end of another closes their accumulator.
+        judged.iter().for_each(|(proven, verdict)| proven.slot.close(*verdict));
+        judged.iter().for_each(|(proven, verdict)| self.intake.staging.close(&proven.slot, *verdict));
         if is_in_vain {
             sleep(self.log.timing.retry_pause()).await;
         }

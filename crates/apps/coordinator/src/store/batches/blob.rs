@@ -24,7 +24,7 @@ const CHUNKS_BETWEEN_SYNCS: usize = 64;
 
 pub struct Blob {
     pub round: RoundId,
-    /// A sum's batch id, or an upload's [key](super::store::key_of).
+    /// A sum's batch id, or an upload's [key](super::key_of).
     pub key: Digest,
     pub spool: Spool,
     /// Whether an earlier boot had made it durable.
@@ -85,14 +85,14 @@ impl Blob {
             return Ok(());
         }
         let blob = self.clone();
-        blocking(move || blob.append_blocking(number, &chunk)).await
+        blocking(move || blob.append_blocking(number, &[chunk])).await
     }
 
-    pub fn append_blocking(self: &Arc<Self>, number: usize, chunk: &Chunk) -> Result<(), Error> {
-        self.spool.append(number, chunk)?;
+    pub fn append_blocking(self: &Arc<Self>, first: usize, chunks: &[Chunk]) -> Result<(), Error> {
+        self.spool.append_run(first, chunks)?;
         self.grown.notify_waiters();
-        let is_due =
-            (number + 1).is_multiple_of(CHUNKS_BETWEEN_SYNCS) && self.syncs_as_it_grows.load(Relaxed);
+        let is_due = first % CHUNKS_BETWEEN_SYNCS + chunks.len() >= CHUNKS_BETWEEN_SYNCS
+            && self.syncs_as_it_grows.load(Relaxed);
         if is_due && !self.is_syncing.swap(true, Relaxed) {
             let blob = self.clone();
             // The spool remembers a failure, and reports it at the last sync.

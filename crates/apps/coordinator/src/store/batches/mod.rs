@@ -4,6 +4,10 @@
 //! an empty file with the blob's name and then the batch's id. A blob without one is *loose*: nothing is promised about it,
 //! but a transfer goes on from where it ends, also after a restart. A file is removed once nothing refers to it.
 
+pub mod appender;
+pub mod blob;
+pub mod transfer;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
@@ -19,7 +23,7 @@ use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{Room, RoundId, Stage, Upload};
 
-use super::blob::{Blob, Checks, FileName};
+use self::blob::{Blob, Checks, FileName};
 use crate::peers::chunk_transfer::chunking;
 
 /// The length of the part of an upload's key that names its round and its site.
