@@ -41,9 +41,14 @@ fn is_accusation(metadata: &Metadata) -> bool {
     metadata.name() == ACCUSATION || *metadata.level() == Level::ERROR
 }
 
+/// A node names the events that mark a rare path which neither the log nor the network shows.
+fn is_a_rare_path(metadata: &Metadata) -> bool {
+    metadata.name().starts_with("accumulator: ")
+}
+
 impl Subscriber for Listener {
     fn enabled(&self, metadata: &Metadata) -> bool {
-        let is_wanted = *metadata.level() <= self.0 || is_accusation(metadata);
+        let is_wanted = *metadata.level() <= self.0 || is_accusation(metadata) || is_a_rare_path(metadata);
         metadata.is_event() && is_wanted && metadata.target().starts_with("wardround")
     }
 
@@ -55,6 +60,9 @@ impl Subscriber for Listener {
         });
         env::with(|env| {
             let party = env.running;
+            if is_a_rare_path(event.metadata()) {
+                env.coverage.reach(event.metadata().name());
+            }
             env.tell(|| format!("{party}: {text}"));
             if let Party::Site(site) = party
                 && is_accusation(event.metadata())

@@ -57,6 +57,10 @@ const MEMORY_PER_FREED_BYTE: usize = 8;
 const MEMORY_PER_PARKED_BYTE: usize = 4;
 
 impl Accumulator {
+    pub fn new(blob: Arc<Blob>, slots: &[Arc<Slot>], memory: Claim) -> Self {
+        Self { blob, slots: slots.iter().map(Arc::downgrade).collect(), memory: Some(memory).into() }
+    }
+
     pub fn slots(&self) -> Vec<Arc<Slot>> {
         self.slots.iter().filter_map(Weak::upgrade).collect()
     }
@@ -199,9 +203,8 @@ impl Intake {
                 return Err(io::Error::other("one of them is damaged"));
             }
         }
-        debug!("{} uploads for round {} are in one accumulator", slots.len(), round.number);
-        let members = slots.iter().map(Arc::downgrade).collect();
-        self.staging.join(&slots, Accumulator { blob, slots: members, memory: Some(memory).into() });
+        debug!(name: "accumulator: made", "{} uploads for round {} are in one accumulator", slots.len(), round.number);
+        self.staging.join(&slots, Accumulator::new(blob, &slots, memory));
         Ok(())
     }
 }

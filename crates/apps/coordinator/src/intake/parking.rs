@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tracing::debug;
 use wardround_identity::{Digest, Name};
 use wardround_ledger::{Admission, Command, Ledger, NodeId, Outcome, Round, Verdict};
@@ -83,8 +83,12 @@ impl Parking<'_> {
         let upload = &slot.upload.body;
         let mut entries = self.log.signals().of(upload.study).await.changes();
         let mut verified = self.intake.staging.verified(upload.study);
+        let mut last_heard_all = Instant::now();
         loop {
-            match self.next(upload) {
+            if !self.gossip.misses_a_working_replica() {
+                last_heard_all = Instant::now();
+            }
+            match self.next(upload, last_heard_all.elapsed() > self.log.timing.delayed_answer()) {
                 Next::Add => return,
                 Next::Close => return self.intake.staging.close(slot, Verdict::Again),
                 Next::TurnAway => return self.intake.turn_away(slot),
@@ -108,10 +112,12 @@ impl Parking<'_> {
         }
     }
 
-    fn next(&self, upload: &Upload) -> Next {
+    /// A node that cannot hear a working replica `trusts_the_log`. Mates at those two would otherwise wait for each other.
+    fn next(&self, upload: &Upload, trusts_the_log: bool) -> Next {
         let (staging, id) = (&self.intake.staging, upload.round_id());
         let is_held = |mate: &Name, hash: &Digest| {
-            staging.slot(mate, id).is_some_and(|slot| slot.is_verified())
+            trusts_the_log
+                || staging.slot(mate, id).is_some_and(|slot| slot.is_verified())
                 || self.gossip.is_about_to_be_judged(hash)
                     && !self.gossip.places_of(id, mate).any(|place| place == Place::Arriving)
         };

@@ -45,7 +45,7 @@ pub enum Turn {
     IfRoomIsAmple { leaving: usize },
     /// A mate goes first.
     Hold,
-    /// Its team has begun at another node.
+    /// Its team has begun at another node, or that node has the upload itself.
     Elsewhere,
 }
 
@@ -64,7 +64,7 @@ struct Offered {
 struct Waiting {
     first: Instant,
     last: Instant,
-    /// When it was first sent to its team's node.
+    /// Since when it is being sent to its team's node.
     sent_on: Option<Instant>,
 }
 
@@ -125,9 +125,13 @@ impl Queue<'_> {
         let budget = &staging.rooms.budget;
         let ample = (budget.limit(Account::Uploads) / 2).max(LEAST_QUEUED_IN_MEMORY * len);
         let owed = || if budget.free(Account::Uploads) < len { 0 } else { self.mates_on_their_way() * len };
-        // A site that has moved in mid-upload goes on at once.
-        let has_begun = self.gossip.places_of(upload.round_id(), &upload.site).any(Place::is_staged);
-        let turn = if has_begun { Turn::Go { leaving: 0 } } else { facts.turn(ample, owed) };
+        let turn = match self.gossip.places_of(upload.round_id(), &upload.site).max() {
+            // A second copy would cost that peer its accumulator.
+            Some(Place::Verified) if sent_on_for < self.log.timing.outage() => Turn::Elsewhere,
+            // The site has had to move.
+            Some(Place::Verified | Place::Arriving) => Turn::Go { leaving: 0 },
+            Some(Place::Waiting) | None => facts.turn(ample, owed),
+        };
         let is_refused =
             matches!(turn, Turn::Go { leaving } if budget.free(Account::Uploads) < len + leaving);
         staging.offers.note_turn(upload, turn == Turn::Elsewhere, is_refused && !is_early);
@@ -138,15 +142,6 @@ impl Queue<'_> {
     pub fn waits_for_a_lost_mate(&self) -> bool {
         let is_lost = |(name, mate): &(Name, Mate)| *mate == Mate::Absent && !self.is_about_to_offer(name);
         !self.hints.proving && self.mates().iter().any(is_lost)
-    }
-
-    /// Whether the offers that wait would take long to come in at this rate.
-    pub fn is_long_at(&self, bytes_per_s: u64) -> bool {
-        let id = self.upload.round_id();
-        let waiting = self.intake.staging.offers.waiting(id).len().max(self.gossip.most_waiting(id));
-        let share = waiting.div_ceil(self.log.ledger().cluster_config().replicas.len());
-        (share * self.upload_bytes) as f64
-            > bytes_per_s as f64 * (self.time_box() / BOX_PER_WAIT).as_secs_f64()
     }
 
     /// An idle link is worth more than the writes. But a mate that has trained is worth waiting for.
@@ -279,6 +274,7 @@ impl Offers {
         }
         let new = Waiting { first: now, last: now, sent_on: None };
         let waiting = offered.by_site.entry(upload.site.clone()).or_insert(new);
+        waiting.sent_on.take_if(|_| now - waiting.last > OFFER_LIFE);
         waiting.last = now;
         (now - waiting.first, waiting.sent_on.map_or(Duration::ZERO, |at| now - at))
     }
@@ -303,7 +299,7 @@ impl Offers {
         self.0.lock().retain(|study, offered| *study != round.study || offered.round >= round.number);
     }
 
-    pub fn waiting(&self, round: RoundId) -> Vec<Name> {
+    fn waiting(&self, round: RoundId) -> Vec<Name> {
         let all = self.0.lock();
         let sites = all.get(&round.study).filter(|it| it.round == round.number).into_iter();
         let sites = sites.flat_map(|offered| &offered.by_site);

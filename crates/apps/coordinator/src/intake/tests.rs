@@ -9,6 +9,7 @@ use wardround_fixtures::{define, zeros};
 use wardround_identity::{Signed, SigningKey, Time, codec};
 use wardround_protocol::{RoundId, Slice, Upload, UploadProof};
 
+use super::accumulator::Accumulator;
 use super::path::UploadPath;
 use super::relay::evidence::{adds_up, most_slice_bytes, uncommitted_rows};
 use super::slot::{Proven, Size, Slot, Turn};
@@ -117,11 +118,12 @@ async fn a_sum_has_its_parent_and_uploads_from_memory_and_disk_and_their_commitm
     let ([folder, other], format) = ([(); 2].map(|()| tempfile::tempdir().unwrap()), format());
     let (staging, store, adder) = (staging(&folder), store(&other), Adder::new(SumTap::default()));
     let mut parent = None;
-    for sites in [0..1, 1..4] {
+    // The first is an accumulator, in memory.
+    for sites in [0..2, 2..4] {
         let uploads: Vec<_> =
             stream::iter(sites.clone()).then(|site| proven(&staging, &format, site)).collect().await;
         let len = commitments_of(&format, 0..sites.end.into()).end;
-        let sum = store.begin(round(), Digest::of(&[sites.end]), len, false).unwrap();
+        let sum = store.begin(round(), Digest::of(&[sites.end]), len, sites.start == 0).unwrap();
         let parts = parent.into_iter().chain(uploads.iter().map(|it| (it.slot.blob.clone(), 1))).collect();
         assert!(adder.make_sum(&format, parts, sum.clone()).await.is_ok() && sum.spool.is_whole());
         parent = Some((sum, sites.end.into()));
@@ -137,6 +139,42 @@ async fn a_sum_has_its_parent_and_uploads_from_memory_and_disk_and_their_commitm
     }
     let commitments = (0..4).flat_map(|site| vec![site; format.commitment_bytes() as usize]);
     assert!(sum[commitments_of(&format, 0..4)].iter().copied().eq(commitments));
+}
+
+#[tokio::test]
+async fn an_accumulator_frees_its_uploads_memory_goes_into_a_batch_whole_and_is_lost_with_any_of_them() {
+    let (folder, format) = (tempfile::tempdir().unwrap(), format());
+    let (staging, study) = (staging(&folder), round().study);
+    let uploads: Vec<_> =
+        stream::iter([4, 0, 2]).then(|site| proven(&staging, &format, site)).collect().await;
+    let slots = Vec::from_iter(uploads.iter().map(|it| it.slot.clone()));
+    let (budget, sum) = (&staging.rooms.budget, staging.rooms.store.begin(round(), study, 9, true).unwrap());
+    staging.join(&slots[..2], Accumulator::new(sum, &slots[..2], budget.overdraw(9)));
+    assert_eq!(budget.limit(Account::Uploads) - budget.free(Account::Uploads), slots[2].size.body + 9);
+
+    let batch = staging.take_for_a_batch(study, vec![slots[1].proven().unwrap()]).await;
+    assert!(batch.iter().map(|it| it.upload().site().as_str()).eq(["site-4", "site-0"]));
+    assert_eq!(slots.iter().map(|slot| staging.is_in_a_batch(slot)).collect::<Vec<_>>(), [true, true, false]);
+
+    assert!(!staging.has_lost_an_accumulator(round()));
+    staging.close(&slots[1], wardround_ledger::Verdict::Again);
+    assert!(slots[0].is_closed() && staging.has_lost_an_accumulator(round()));
+    let rest = staging.take_for_a_batch(study, uploads).await;
+    assert!(rest.iter().map(|it| it.upload().site().as_str()).eq(["site-2"]));
+    assert_eq!(staging.all().len(), 1);
+}
+
+#[tokio::test]
+async fn chunks_that_were_pushed_are_written_although_their_request_is_gone() {
+    let (folder, bytes) = (tempfile::tempdir().unwrap(), noise(5 * CHUNK, 0));
+    let blob = store(&folder).begin(round(), Digest::default(), bytes.len(), false).unwrap();
+    let appender = Appender::new(blob.clone(), RUN_CHUNKS);
+    for (number, chunk) in bytes.chunks(CHUNK).take(3).enumerate() {
+        appender.push(number, chunk.to_vec().into(), None).await.unwrap();
+    }
+    drop(appender);
+    blob.until_longer_than(2).await;
+    assert!(blob.read(0..3 * CHUNK).unwrap() == bytes[..3 * CHUNK]);
 }
 
 #[tokio::test]

@@ -109,19 +109,19 @@ impl Gossip {
             .any(|report| report.status.sickness.is_none() && report.uploads.contains(upload))
     }
 
+    /// Whether a replica works that this node does not hear, as when the link between two followers is broken.
+    pub fn misses_a_working_replica(&self) -> bool {
+        let unheard =
+            Vec::from_iter(self.peers.replicas().map(|peer| peer.id).filter(|&id| !self.is_alive(id)));
+        self.reports.borrow().values().any(|report| unheard.iter().any(|id| report.hears.contains(id)))
+    }
+
     /// Where the working peers have this site's upload, if the round's uploads take turns.
     pub fn places_of(&self, round: RoundId, site: &Name) -> impl Iterator<Item = Place> + use<> {
         let reports = self.reports.borrow();
         let working =
             reports.values().filter(|report| report.status.sickness.is_none() && !report.status.leaving);
         Vec::from_iter(working.filter_map(|report| report.places.get(&round)?.get(site).copied())).into_iter()
-    }
-
-    /// The most offers of this round that wait at any peer.
-    pub fn most_waiting(&self, round: RoundId) -> usize {
-        let reports = self.reports.borrow();
-        let places = reports.values().filter_map(|report| report.places.get(&round));
-        places.map(|sites| sites.values().filter(|place| !place.is_staged()).count()).max().unwrap_or(0)
     }
 
     /// How many whole uploads wait for a verdict at the peers.

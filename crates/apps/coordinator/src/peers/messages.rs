@@ -164,6 +164,8 @@ pub struct Report {
     /// How many chunks this node has of each upload that is under way, by its key.
     pub copies: BTreeMap<Digest, usize>,
     pub places: Places,
+    /// The peers that it hears, and that work.
+    pub hears: BTreeSet<NodeId>,
     /// The rounds whose uploads it turns away for want of disk space, each with the free space that it needs.
     pub lacks_room: Vec<(RoundId, u64)>,
     pub status: NodeStatus,
@@ -182,7 +184,7 @@ pub struct Report {
 /// Where a node has each site's upload, in the rounds whose uploads take turns.
 pub type Places = BTreeMap<RoundId, BTreeMap<Name, Place>>;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Place {
     /// The site has offered it with its proof, and the node has not taken it.
     Waiting,
@@ -202,7 +204,8 @@ impl Report {
     /// far they have got.
     pub fn keep_what_is_safe(&mut self, ledger: &Ledger) {
         // No node may wait for an upload or a batch that an aggregator claims to have, or fetch it there.
-        (self.batches, self.uploads, self.copies, self.places, self.lacks_room) = Default::default();
+        (self.batches, self.uploads, self.copies, self.places, self.hears, self.lacks_room) =
+            Default::default();
         // Each study that is named gets a list, which is as long as the greatest number in it.
         let enrolled = ledger.roster().sites().count();
         self.sites.retain(|(study, _)| study.is_none_or(|study| ledger.studies().get(study).is_some()));

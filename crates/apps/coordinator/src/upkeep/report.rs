@@ -41,6 +41,7 @@ impl Reporter {
             uploads: self.intake.staging.whole_hashes(),
             copies: self.intake.store.resumable().iter().map(|it| (it.key, it.spool.chunks())).collect(),
             places: queue::places(&self.intake),
+            hears: self.gossip.working_peers().map(|peer| peer.id).collect(),
             lacks_room: self.intake.staging.rooms.lacks(),
             status: self.status(),
             may_vote: self.lifecycle.votes_with_its_models(&self.log),

@@ -71,7 +71,7 @@ impl Batcher {
         let owed = round.owing().filter(may_count).count().saturating_sub(if parks { 0 } else { whole });
         let lacks_quorum = round.accepted() + whole < round.invitation().quorum as usize;
         let waits = settings.inclusion_hundredths > 0 && age < time_box || is_busy && lacks_quorum;
-        (waits && owed > 0).then(|| (owed / ledger.cluster_config().replicas.len(), time_box))
+        (waits && (owed > 0 || is_busy)).then(|| (owed / ledger.cluster_config().replicas.len(), time_box))
     }
 }
 

@@ -11,6 +11,7 @@ use std::{io, mem};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedMutexGuard, watch};
 use tokio::time::{Instant, timeout_at};
+use tracing::debug;
 use wardround_identity::{Digest, Name, Signed};
 use wardround_ledger::{ProvenUpload, Verdict};
 use wardround_protocol::{Cursor, Refusal, RoundId, Stage, Timing, Upload};
@@ -268,6 +269,7 @@ impl Staging {
             if other.proven().is_some() {
                 *self.arrivals(other.blob.round.study).lost_in.lock() = Some(other.blob.round.number);
             }
+            debug!(name: "accumulator: lost", "the upload of {} must come again", other.upload.body.site);
             self.forget(&other);
             other.close(Verdict::Again);
         }
