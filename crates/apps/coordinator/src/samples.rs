@@ -112,6 +112,7 @@ fn client_json() -> Samples {
         .json::<StudyQuery>("StudyQuery")
         .json::<StatusQuery>("StatusQuery")
         .json::<UploadQuery>("UploadQuery")
+        .json::<OfferQuery>("OfferQuery")
         .json::<ModelQuery>("ModelQuery")
         .json::<CodeQuery>("CodeQuery")
         .json::<VersionQuery>("VersionQuery")

@@ -18,8 +18,8 @@ use wardround_client::Error;
 use wardround_identity::{Certificate, NodeAddress, Signed, Time, codec};
 use wardround_merkle::Hash;
 use wardround_protocol::{
-    ClusterConfig, ConsistencyQuery, ModelQuery, Offer, Poll, Refusal, SiteEvent, SiteEvents, SiteMessage,
-    SpeedTest, Upload, UploadQuery, Version, WithdrawalCause,
+    ClusterConfig, ConsistencyQuery, ModelQuery, Offer, OfferQuery, Poll, Refusal, SiteEvent, SiteEvents,
+    SiteMessage, SpeedTest, Upload, UploadQuery, Version, WithdrawalCause,
 };
 
 use crate::vitals::Vitals;
@@ -170,7 +170,7 @@ impl<L: Link> Link for Recorded<L> {
         self.link.send(message).await
     }
 
-    async fn offer(&self, upload: &Signed<Upload>, hints: wardround_client::Hints) -> Result<Offer, Error> {
+    async fn offer(&self, upload: &Signed<Upload>, hints: OfferQuery) -> Result<Offer, Error> {
         self.activity.note(Some(upload.body.round), Act::Offer, codec::encode(upload).len() as u64);
         self.activity.note_verdict(upload.body.round, self.link.offer(upload, hints).await)
     }

@@ -132,6 +132,17 @@ pub struct StatusQuery {
     pub current: bool,
 }
 
+/// What a site says about itself with an offer, so that a node with many uploads can choose their order. A lie changes
+/// only when the site's own upload is taken.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct OfferQuery {
+    /// Whether the site is still making the upload's proof.
+    pub proving: bool,
+    /// How long the site's own link needs for the upload, or 0 if it does not know.
+    pub link_ms: u64,
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct UploadQuery {
     /// The digest of the study's charter.

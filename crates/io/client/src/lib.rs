@@ -7,7 +7,7 @@ pub mod failover;
 mod node;
 
 pub use self::cluster::Client;
-pub use self::node::{Download, Hints, Node};
+pub use self::node::{Download, Node};
 use wardround_protocol::Refusal;
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]

@@ -24,10 +24,10 @@ use wardround_model::Stored;
 use wardround_protocol::code::Code;
 use wardround_protocol::{
     Act, AuditQuery, Charter, ClusterConfig, ClusterStatus, CodeQuery, ConsistencyQuery, Health,
-    ListedVersion, MessageQuery, ModelQuery, NewStudy, Offer, Operation, Order, OrderQuery, PADDING_BYTES,
-    PADDING_HEADER, Poll, Problem, Progress, Recovery, Settings, SiteEvents, SiteMessage, SiteStatus,
-    SpeedTest, Status, StatusQuery, Steering, StudyQuery, Timing, Upload, UploadQuery, Version, VersionQuery,
-    route,
+    ListedVersion, MessageQuery, ModelQuery, NewStudy, Offer, OfferQuery, Operation, Order, OrderQuery,
+    PADDING_BYTES, PADDING_HEADER, Poll, Problem, Progress, Recovery, Settings, SiteEvents, SiteMessage,
+    SiteStatus, SpeedTest, Status, StatusQuery, Steering, StudyQuery, Timing, Upload, UploadQuery, Version,
+    VersionQuery, route,
 };
 
 /// Bounds what a lying node can make a client hold. The largest honest reply holds the site events of a huge cohort.
@@ -54,15 +54,6 @@ pub struct Download {
     first: Option<Bytes>,
     /// The longest wait for a piece, in the reply to a patient request.
     silence: Option<Duration>,
-}
-
-/// What a site says about itself with an offer, so that a node with many uploads can choose their order.
-#[derive(Clone, Copy, Debug, Default, serde::Serialize)]
-pub struct Hints {
-    /// Whether the site is still making the upload's proof.
-    pub proving: bool,
-    /// How long the site's own link needs for the upload, or 0 if it does not know.
-    pub link_ms: u64,
 }
 
 impl Node {
@@ -167,10 +158,10 @@ impl Node {
     }
 
     pub async fn offer(&self, upload: &Signed<Upload>) -> Result<Offer, Error> {
-        self.offer_with(upload, Hints::default()).await
+        self.offer_with(upload, OfferQuery::default()).await
     }
 
-    pub async fn offer_with(&self, upload: &Signed<Upload>, hints: Hints) -> Result<Offer, Error> {
+    pub async fn offer_with(&self, upload: &Signed<Upload>, hints: OfferQuery) -> Result<Offer, Error> {
         let request = self.http.post(self.at(route::OFFER)).query(&hints).body(codec::encode(upload));
         codec::decode(&self.start(request).await?.whole().await?).map_err(|error| self.unavailable(error))
     }

@@ -11,8 +11,8 @@ use wardround_ledger::NodeId;
 use wardround_merkle::Hash;
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{
-    ClusterConfig, Confirm, ConsistencyQuery, ModelQuery, Offer, Poll, Receipt, Refusal, Release, SiteEvents,
-    SiteMessage, SpeedTest, Timing, Upload, UploadQuery, Version,
+    ClusterConfig, Confirm, ConsistencyQuery, ModelQuery, Offer, OfferQuery, Poll, Receipt, Refusal, Release,
+    SiteEvents, SiteMessage, SpeedTest, Timing, Upload, UploadQuery, Version,
 };
 use wardround_secagg::{Secret, Share};
 use wardround_site::{Link, ModelPieces, UploadPieces, memory_on};
@@ -68,7 +68,7 @@ impl Link for Tap {
         self.node.send(message).await
     }
 
-    async fn offer(&self, signed: &Signed<Upload>, hints: wardround_client::Hints) -> Result<Offer, Error> {
+    async fn offer(&self, signed: &Signed<Upload>, hints: OfferQuery) -> Result<Offer, Error> {
         if env::with(|env| env.cheats_in_uploads(self.site)) {
             return self.cheat(&signed.body).await;
         }
@@ -149,11 +149,7 @@ impl Tap {
         sleep(Timing::default().election()).await;
     }
 
-    async fn pass_offer_on(
-        &self,
-        signed: &Signed<Upload>,
-        hints: wardround_client::Hints,
-    ) -> Result<Offer, Error> {
+    async fn pass_offer_on(&self, signed: &Signed<Upload>, hints: OfferQuery) -> Result<Offer, Error> {
         self.note_upload(&signed.body);
         self.note_answer(signed.body.round, self.node.offer_with(signed, hints).await)
     }

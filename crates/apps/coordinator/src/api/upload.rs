@@ -13,13 +13,15 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use wardround_identity::{Signed, codec};
 use wardround_ledger::{Admission, Command, Verdict};
 use wardround_planted::{Bug, is_planted};
-use wardround_protocol::{Checkpoint, OFFER_HOLD, Offer, Receipt, Refusal, Upload, UploadQuery, Work};
+use wardround_protocol::{
+    Checkpoint, OFFER_HOLD, Offer, OfferQuery, Receipt, Refusal, Upload, UploadQuery, Work,
+};
 
 use super::call::Call;
 use super::failure::{Failure, Reply};
 use crate::intake::parking::{Parking, is_for_the_team};
 use crate::intake::path::{Load, Means, UploadPath, is_small};
-use crate::intake::queue::{Hints, Queue};
+use crate::intake::queue::Queue;
 use crate::intake::slot::{Ending, Interrupted, Size, Slot};
 use crate::intake::staging::Staging;
 use crate::intake::{Intake, copier, relay};
@@ -208,7 +210,7 @@ async fn make_room(
     if share.is_some_and(|share| intake.staging.rooms.sends_on(&intake.staging, &upload.body, size, share)) {
         return Ok(Offer::Wait);
     }
-    let hints: Hints = call.query().await?;
+    let hints: OfferQuery = call.query().await?;
     let queue = Queue {
         log: &call.log,
         gossip,

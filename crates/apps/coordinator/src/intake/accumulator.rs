@@ -10,9 +10,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
-use parking_lot::Mutex;
 use tokio::time::sleep;
 use tracing::{debug, warn};
 use wardround_identity::{Digest, Name};
@@ -21,28 +20,14 @@ use wardround_net::blocking;
 use wardround_protocol::RoundId;
 use wardround_threads::is_simulated;
 
+use super::part::Part;
 use super::path::UploadPath;
-use super::slot::Slot;
+use super::slot::{Accumulator, Slot};
 use super::sum::SumError;
 use super::{Intake, commitments_of, queue};
 use crate::log::LogView;
 use crate::peers::gossip::Gossip;
-use crate::resources::budget::{Account, Claim};
-use crate::store::batches::blob::Blob;
-
-pub struct Accumulator {
-    /// It has the form of a batch, so the commitments are in the order of `slots`.
-    blob: Arc<Blob>,
-    slots: Vec<Weak<Slot>>,
-    memory: Mutex<Option<Claim>>,
-}
-
-/// One of the things that a sum is made of: an upload, or an accumulator.
-pub struct Part {
-    pub blob: Arc<Blob>,
-    pub slots: Vec<Arc<Slot>>,
-    accumulator: Option<Arc<Accumulator>>,
-}
+use crate::resources::budget::Account;
 
 /// Adds up or writes out the uploads that wait, whenever others lack memory.
 pub struct Accumulating {
@@ -55,42 +40,6 @@ pub struct Accumulating {
 const MEMORY_PER_FREED_BYTE: usize = 8;
 /// Parked uploads whose mates are not coming keep one part in so many of the memory, and the rest go to the disk.
 const MEMORY_PER_PARKED_BYTE: usize = 4;
-
-impl Accumulator {
-    pub fn new(blob: Arc<Blob>, slots: &[Arc<Slot>], memory: Claim) -> Self {
-        Self { blob, slots: slots.iter().map(Arc::downgrade).collect(), memory: Some(memory).into() }
-    }
-
-    pub fn slots(&self) -> Vec<Arc<Slot>> {
-        self.slots.iter().filter_map(Weak::upgrade).collect()
-    }
-}
-
-impl Part {
-    /// The parts that hold these uploads, each once. An accumulator brings its other uploads along.
-    pub fn all_of<'a>(slots: impl IntoIterator<Item = &'a Arc<Slot>>) -> Vec<Self> {
-        let mut seen = BTreeSet::new();
-        slots.into_iter().filter_map(Self::of).filter(|part| seen.insert(part.blob.key)).collect()
-    }
-
-    /// There is none once the upload, or another in its accumulator, is closed.
-    fn of(slot: &Arc<Slot>) -> Option<Self> {
-        let accumulator = slot.accumulator();
-        let (blob, slots) = match &accumulator {
-            None => (slot.blob.clone(), vec![slot.clone()]),
-            Some(it) => (it.blob.clone(), it.slots.iter().map(Weak::upgrade).collect::<Option<_>>()?),
-        };
-        slots.iter().all(|slot| !slot.is_closed()).then_some(Self { blob, slots, accumulator })
-    }
-
-    pub fn is_in_memory(&self) -> bool {
-        self.blob.spool.is_in_memory()
-    }
-
-    fn holds_memory(&self) -> bool {
-        self.is_in_memory() && (self.accumulator.is_some() || self.slots[0].is_in_memory())
-    }
-}
 
 impl Accumulating {
     pub async fn run(self) {
@@ -169,10 +118,7 @@ impl Accumulating {
             return Err(io::ErrorKind::StorageFull.into());
         }
         blocking(move || blob.spool.move_to_disk()).await?;
-        match &part.accumulator {
-            Some(accumulator) => *accumulator.memory.lock() = None,
-            None => part.slots[0].give_up_memory(),
-        }
+        part.give_up_memory();
         Ok(())
     }
 

@@ -23,7 +23,7 @@ use wardround_ledger::{Admission, Batch, BootId, Command, Outcome, Verdict};
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{OFFER_HOLD, RoundId, Stage, Work};
 
-use super::accumulator::Part;
+use super::part::Part;
 use super::path::{LONG_UPLOAD_BYTES, is_small};
 use super::relay::{self, Delivery};
 use super::slot::Proven;

@@ -8,6 +8,7 @@ pub mod formats;
 pub(crate) mod gatherer;
 mod logged;
 pub mod parking;
+mod part;
 pub mod path;
 pub mod queue;
 pub mod relay;

@@ -11,14 +11,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use serde::Deserialize;
 use tokio::time::Instant;
 use wardround_identity::{Digest, Name};
 use wardround_ledger::Round;
-use wardround_protocol::{OFFER_HOLD, RoundId, Upload, Work};
+use wardround_protocol::{OFFER_HOLD, OfferQuery, RoundId, Upload, Work};
 
 use super::Intake;
-use super::accumulator::Part;
+use super::part::Part;
 use super::path::{LEAST_QUEUED_IN_MEMORY, UploadPath};
 use super::slot::Slot;
 use crate::log::LogView;
@@ -26,15 +25,6 @@ use crate::peers::gossip::Gossip;
 use crate::peers::presence::Presence;
 use crate::peers::{Place, Places};
 use crate::resources::budget::Account;
-
-/// What a site says about itself with an offer. A lie changes only when its own upload is taken.
-#[derive(Clone, Copy, Default, Deserialize)]
-#[serde(default)]
-pub struct Hints {
-    pub proving: bool,
-    /// How long the site's own link needs for the upload, or 0 if it does not know.
-    pub link_ms: u64,
-}
 
 /// What an offer may do now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,7 +66,7 @@ pub struct Queue<'a> {
     pub intake: &'a Intake,
     pub upload: &'a Upload,
     pub upload_bytes: usize,
-    pub hints: Hints,
+    pub hints: OfferQuery,
 }
 
 /// Where a mate's upload is.

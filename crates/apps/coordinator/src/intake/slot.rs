@@ -1,8 +1,8 @@
 //! One site's upload on its way in.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -14,7 +14,6 @@ use wardround_identity::Signed;
 use wardround_ledger::{NodeId, ProvenUpload, Verdict};
 use wardround_protocol::{Refusal, Upload};
 
-use super::accumulator::Accumulator;
 use super::path::UploadPath;
 use crate::resources::budget::{Account, Claim};
 use crate::store::batches::appender::Appender;
@@ -59,6 +58,14 @@ pub struct Size {
 pub struct Proven {
     pub slot: Arc<Slot>,
     upload: Arc<ProvenUpload>,
+}
+
+/// The sum of several proven uploads, which has [taken their place](super::accumulator).
+pub struct Accumulator {
+    /// It has the form of a batch, so the commitments are in the order of `slots`.
+    pub blob: Arc<Blob>,
+    slots: Vec<Weak<Slot>>,
+    pub memory: Mutex<Option<Claim>>,
 }
 
 /// What an upload's requests are told.
@@ -340,6 +347,21 @@ impl Slot {
             filling.last_stride = Instant::now();
         }
         Ok((taken.len() == lacking).then(|| (number, filling.tail.split().freeze())))
+    }
+}
+
+impl Accumulator {
+    pub fn new(blob: Arc<Blob>, slots: &[Arc<Slot>], memory: Claim) -> Self {
+        Self { blob, slots: slots.iter().map(Arc::downgrade).collect(), memory: Some(memory).into() }
+    }
+
+    pub fn slots(&self) -> Vec<Arc<Slot>> {
+        self.slots.iter().filter_map(Weak::upgrade).collect()
+    }
+
+    /// There are none once one of them is gone.
+    pub fn all_slots(&self) -> Option<Vec<Arc<Slot>>> {
+        self.slots.iter().map(Weak::upgrade).collect()
     }
 }
 

@@ -9,10 +9,9 @@ use wardround_fixtures::{define, zeros};
 use wardround_identity::{Signed, SigningKey, Time, codec};
 use wardround_protocol::{RoundId, Slice, Upload, UploadProof};
 
-use super::accumulator::Accumulator;
 use super::path::UploadPath;
 use super::relay::evidence::{adds_up, most_slice_bytes, uncommitted_rows};
-use super::slot::{Proven, Size, Slot, Turn};
+use super::slot::{Accumulator, Proven, Size, Slot, Turn};
 use super::*;
 use crate::peers::chunk_transfer::Reader;
 use crate::resources::budget::Account;

@@ -17,11 +17,10 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 use tracing::{info, warn};
-use wardround_client::Hints;
 use wardround_client::failover::{Activity, Link, Nodes, Outcome, Route, UploadPieces};
 use wardround_model::Stored;
 use wardround_protocol::{
-    OFFER_HOLD, Offer, Receipt, Refusal, SMALL_UPLOAD_BYTES, UploadQuery, WithdrawalCause,
+    OFFER_HOLD, Offer, OfferQuery, Receipt, Refusal, SMALL_UPLOAD_BYTES, UploadQuery, WithdrawalCause,
 };
 use wardround_threads::{is_simulated, spawn_blocking};
 
@@ -173,7 +172,7 @@ impl<L: Link> Uploader<L> {
     ) -> Result<Option<Ending>, Stopped> {
         let Outgoing { upload, size, .. } = &self.outgoing;
         let next_offer = Instant::now() + OFFER_HOLD / 10;
-        let hints = Hints { proving: self.trailer.borrow().is_none(), link_ms: tries.link_ms };
+        let hints = OfferQuery { proving: self.trailer.borrow().is_none(), link_ms: tries.link_ms };
         let skips_offer = std::mem::take(&mut tries.may_skip_offer) && route.link().may_skip_offer(upload);
         let answer = match skips_offer {
             true => Outcome::Answered(Offer::SendFrom(0)),

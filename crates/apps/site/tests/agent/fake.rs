@@ -263,7 +263,7 @@ impl Link for FakeNode {
         Ok(())
     }
 
-    async fn offer(&self, upload: &Signed<Upload>, _: wardround_client::Hints) -> Result<Offer, Error> {
+    async fn offer(&self, upload: &Signed<Upload>, _: OfferQuery) -> Result<Offer, Error> {
         self.arrive(Request::Offer).await?;
         if self.is(|node| node.has_no_room) {
             return Ok(Offer::Wait);

@@ -9,11 +9,11 @@ use wardround_identity::{Certificate, NodeAddress, Signed};
 use wardround_merkle::Hash;
 use wardround_net::reqwest::Body;
 use wardround_protocol::{
-    ClusterConfig, ConsistencyQuery, ModelQuery, Offer, Poll, SiteEvents, SiteMessage, SpeedTest, Upload,
-    UploadQuery, Version,
+    ClusterConfig, ConsistencyQuery, ModelQuery, Offer, OfferQuery, Poll, SiteEvents, SiteMessage, SpeedTest,
+    Upload, UploadQuery, Version,
 };
 
-use crate::{Error, Hints, Node};
+use crate::{Error, Node};
 
 /// A request's body. The agent takes each piece that is drawn as progress. An error breaks the connection.
 pub type UploadPieces = BoxStream<'static, io::Result<Bytes>>;
@@ -34,7 +34,7 @@ pub trait Link: Sized + Send + Sync + 'static {
     fn offer(
         &self,
         upload: &Signed<Upload>,
-        hints: Hints,
+        hints: OfferQuery,
     ) -> impl Future<Output = Result<Offer, Error>> + Send;
 
     /// Whether the site may send this upload without offering it first. A link that watches offers learns of it here.
@@ -82,7 +82,7 @@ impl Link for Node {
         Node::send(self, message).await
     }
 
-    async fn offer(&self, upload: &Signed<Upload>, hints: Hints) -> Result<Offer, Error> {
+    async fn offer(&self, upload: &Signed<Upload>, hints: OfferQuery) -> Result<Offer, Error> {
         Node::offer_with(self, upload, hints).await
     }
 

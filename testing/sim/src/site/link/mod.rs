@@ -11,8 +11,8 @@ use wardround_client::{Error, Node};
 use wardround_identity::{Certificate, NodeAddress, Signed, Time, codec};
 use wardround_merkle::Hash;
 use wardround_protocol::{
-    ClusterConfig, ConsistencyQuery, Enclosed, ModelQuery, Offer, Placement, Poll, SiteEvent, SiteEvents,
-    SiteMessage, SpeedTest, Stage, Upload, UploadQuery, Version,
+    ClusterConfig, ConsistencyQuery, Enclosed, ModelQuery, Offer, OfferQuery, Placement, Poll, SiteEvent,
+    SiteEvents, SiteMessage, SpeedTest, Stage, Upload, UploadQuery, Version,
 };
 use wardround_secagg::Secret;
 use wardround_site::{Link, ModelPieces, UploadPieces};
@@ -92,7 +92,7 @@ impl Link for Watched {
         Ok(())
     }
 
-    async fn offer(&self, upload: &Signed<Upload>, hints: wardround_client::Hints) -> Result<Offer, Error> {
+    async fn offer(&self, upload: &Signed<Upload>, hints: OfferQuery) -> Result<Offer, Error> {
         self.actor.until(|state| state.caught != Some(upload.body.round)).await;
         self.actor.state.send_modify(|state| _ = state.offered.insert(upload.body.round, upload.clone()));
         let garbage = self.actor.state.borrow().newest.trained_as;
@@ -195,11 +195,7 @@ impl Watched {
         self.offer_with(upload, Default::default()).await
     }
 
-    async fn offer_with(
-        &self,
-        upload: &Signed<Upload>,
-        hints: wardround_client::Hints,
-    ) -> Result<Offer, Error> {
+    async fn offer_with(&self, upload: &Signed<Upload>, hints: OfferQuery) -> Result<Offer, Error> {
         let request = Request::Offer(upload.body.clone());
         let offer =
             self.exchange(request, upload, self.node.offer_with(upload, hints), Reply::of_offer).await?;

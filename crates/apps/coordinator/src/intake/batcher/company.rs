@@ -10,7 +10,7 @@ use wardround_identity::Name;
 use wardround_protocol::RoundId;
 
 use super::{BOX_PER_REST, Batcher};
-use crate::intake::accumulator::Part;
+use crate::intake::part::Part;
 use crate::intake::path::{LONG_UPLOAD_BYTES, UploadPath};
 use crate::intake::slot::Proven;
 use crate::intake::staging::ENOUGH_FOR_A_BATCH;

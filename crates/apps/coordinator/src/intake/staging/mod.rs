@@ -17,10 +17,10 @@ use wardround_ledger::{ProvenUpload, Verdict};
 use wardround_protocol::{Cursor, Refusal, RoundId, Stage, Timing, Upload};
 
 pub use self::rooms::Rooms;
-use super::accumulator::{Accumulator, Part};
+use super::part::Part;
 use super::path::UploadPath;
 use super::queue::{Offers, Queue};
-use super::slot::{Ending, Proven, Size, Slot};
+use super::slot::{Accumulator, Ending, Proven, Size, Slot};
 use crate::resources::budget::Account;
 use crate::store::batches::BatchStore;
 
