@@ -17,8 +17,8 @@ use wardround_client::Error;
 use wardround_identity::{Certificate, NodeAddress, Signed};
 use wardround_merkle::Hash;
 use wardround_protocol::{
-    ClusterConfig, ConsistencyQuery, ModelQuery, Offer, Poll, SiteEvent, SiteEvents, SiteMessage, SpeedTest,
-    Upload, UploadQuery, Version,
+    ClusterConfig, ConsistencyQuery, ModelQuery, Offer, OfferQuery, Poll, SiteEvent, SiteEvents, SiteMessage,
+    SpeedTest, Upload, UploadQuery, Version,
 };
 
 use self::pacer::Direction;
@@ -175,8 +175,8 @@ impl<L: Link> Link for Paced<L> {
         self.link.send(message).await
     }
 
-    async fn offer(&self, upload: &Signed<Upload>) -> Result<Offer, Error> {
-        self.link.offer(upload).await
+    async fn offer(&self, upload: &Signed<Upload>, hints: OfferQuery) -> Result<Offer, Error> {
+        self.link.offer(upload, hints).await
     }
 
     fn may_skip_offer(&self, upload: &Signed<Upload>) -> bool {
