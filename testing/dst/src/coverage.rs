@@ -53,6 +53,9 @@ impl Coverage {
             Event::Suspended { .. } => self.reach("site: suspended"),
             Event::Recalibrated { cause, .. } => self.reach(format!("repeated: {cause:?}")),
             Event::Voided { .. } => self.reach("round: batch voided"),
+            Event::RevisionProposed { charter, .. } if charter.body.lead().is_some() => {
+                self.reach("lead: revised")
+            }
             Event::Amended { .. } => self.reach("operator: amended"),
             Event::Stopped { .. } => self.reach("operator: stopped the study"),
             Event::Restored { from_version, .. } if step_of(*from_version) > 1 => {

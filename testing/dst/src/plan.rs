@@ -131,6 +131,8 @@ impl Plan {
     pub const FIRST_SEED_WITH_ZEROS: u64 = 3_000_000_000;
     /// From here on, studies count whole teams. Every other hundred of these seeds, from the second on, is operated.
     pub const FIRST_SEED_WITH_TEAMS: u64 = 4_000_000_000;
+    /// From here on, a lead signs, starts and revises such a study, under a mandate that fixes its teams.
+    pub const FIRST_SEED_WITH_A_LEAD: u64 = 5_000_000_000;
 
     pub fn draw(seed: u64) -> Self {
         let rng = &mut StdRng::seed_from_u64(!seed);
@@ -200,6 +202,8 @@ impl Plan {
         let is_operated = if has_teams { seed / 100 % 2 == 1 } else { seed >= Self::FIRST_OPERATED_SEED };
         let plan = if is_operated { plan.operated() } else { plan };
         let plan = if has_teams { plan.with_teams(rng) } else { plan };
+        let plan =
+            Self { has_two_studies: plan.has_two_studies && seed < Self::FIRST_SEED_WITH_A_LEAD, ..plan };
         if Self::has_noise(seed) {
             plan.with_noise(rng)
         } else if Self::has_sums(seed) {

@@ -75,7 +75,11 @@ fn check_noised_mean(mut mean: Vec<f64>, updates: &[&Update], terms: &Privacy) -
 
 /// And the largest value that went into it, after clipping.
 fn weighted_mean(updates: &[&Update], clipping: Option<&Encoding>, env: &Env) -> (Vec<f64>, f64) {
-    let weight = |update: &Update| update.samples.min(MAX_WEIGHT.into()) as f64;
+    let mandate = env.cast.charter.body.mandate().filter(|_| env.cast.charter.body.has_teams());
+    let weight = |update: &Update| match mandate {
+        Some(mandate) => f64::from(mandate.sites[&update.upload.site]),
+        None => update.samples.min(MAX_WEIGHT.into()) as f64,
+    };
     let total: f64 = updates.iter().map(|update| weight(update)).sum();
     let (mut mean, mut largest) = (vec![0.0; env.plan.parameters + env.plan.frozen_values], 0.0);
     let bound = clipping.map_or(f64::INFINITY, Encoding::bound);

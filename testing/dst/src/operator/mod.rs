@@ -14,7 +14,7 @@ use wardround_identity::Digest;
 use wardround_protocol::{AuditQuery, ModelQuery, NewStudy, Operation, Stage, Steering};
 
 pub use self::requests::operate;
-use self::requests::{client, whole};
+use self::requests::{client, client_of_the_lead, whole};
 use crate::cast::address;
 use crate::env::studies::{StudyNumber, about};
 use crate::env::{self, Phase, STEP};
@@ -75,6 +75,8 @@ async fn start_studies() -> Result<(), Error> {
     let memberships = env::with(|env| env.cast.hospitals.iter().map(|it| it.membership.clone()).collect());
     let client = client();
     client.operate(&Operation::Enrol(memberships)).await?;
+    let client =
+        env::with(|env| env.cast.charter.body.lead().is_some()).then(client_of_the_lead).unwrap_or(client);
     let mut studies = Vec::from_iter(env::with(|env| env.studies()));
     if env::with(|env| env.plan.seed.is_multiple_of(2)) {
         studies.reverse();

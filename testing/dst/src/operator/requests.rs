@@ -1,4 +1,4 @@
-//! How the operator reaches the cluster.
+//! How the operator or the study's lead reaches the cluster.
 
 use wardround_client::{Client, Download, Error};
 use wardround_protocol::Operation;
@@ -7,7 +7,8 @@ use crate::env;
 
 /// The operation may make no sense by the time it arrives, or never arrive.
 pub async fn operate(operation: Operation) {
-    _ = client().operate(&operation).await;
+    let is_open = matches!(&operation, Operation::Steer { act, .. } if act.is_open_to_a_lead());
+    _ = if is_open { client_of_the_lead() } else { client() }.operate(&operation).await;
 }
 
 pub async fn whole(mut download: Download) -> Result<Vec<u8>, Error> {
@@ -16,6 +17,11 @@ pub async fn whole(mut download: Download) -> Result<Vec<u8>, Error> {
         bytes.extend(piece);
     }
     Ok(bytes)
+}
+
+/// It is the operator's if the study has no lead.
+pub fn client_of_the_lead() -> Client {
+    env::with(|env| env.cast.lead_kit()).map_or_else(client, |kit| Client::new(&kit))
 }
 
 pub fn client() -> Client {

@@ -121,7 +121,8 @@ async fn revise() {
     steer(|env, study| {
         let old = &study.charter.body;
         // It may replace the proposal for which a restored study's teams wait.
-        let lacks_teams = env.plan.starts_restored && old.has_teams() && study.teams().is_empty();
+        let lacks_teams =
+            env.plan.starts_restored && old.has_teams() && old.lead().is_none() && study.teams().is_empty();
         let revision = Revision {
             study: study.digest,
             number: old.revision_number() + 1,
@@ -135,7 +136,10 @@ async fn revise() {
         let charter =
             Charter { signed_at, least_training_ms, revision: Some(revision.into()), ..old.clone() };
         env.cast.approve_revision(&charter);
-        Steering::Revise(env.cast.root.sign(charter).into())
+        Steering::Revise(match env.cast.lead_kit() {
+            Some(lead) => lead.key.sign(charter).into(),
+            None => env.cast.root.sign(charter).into(),
+        })
     })
     .await;
 }

@@ -35,6 +35,13 @@ fn signed_code_stays_on_a_majority_and_in_every_backup() {
 }
 
 #[test]
+fn a_leads_study_keeps_the_promises_while_she_and_the_operator_act() {
+    let summary = runner(None).sweep((Plan::FIRST_SEED_WITH_A_LEAD + 100..).step_by(3).take(8), threads());
+    assert!(summary.failures.is_empty(), "{summary}");
+    assert!(summary.coverage.seeds_reaching("lead: revised") > 0, "{summary}");
+}
+
+#[test]
 fn five_replicas_on_slow_links_go_on_after_a_storm() {
     let violations = runner(None).run(ONCE_STALLED, false).violations;
     assert!(violations.is_empty(), "{violations:?}");

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use wardround_disclosure::{IdleSites, NotWhole, Team, Teams, Unfit};
-use wardround_identity::Name;
-use wardround_protocol::{SiteEvent, Stage, WithdrawalCause};
+use wardround_fixtures::{LEAD, make_the_leads};
+use wardround_identity::{Name, Role};
+use wardround_protocol::{Delegation, SiteEvent, Stage, WithdrawalCause};
 use wardround_secagg::{ListIndex, RingIndex};
 use wardround_site_machine::{Effect, Input, Misbehaviour};
 
@@ -22,6 +23,28 @@ fn a_holder_confirms_only_whole_teams() {
     let broken = NotWhole::WithoutMate { site: name(36), mate: name(37) };
     assert_caught(&seal_without(0, &[37]), Misbehaviour::BrokenTeam(broken));
     assert!(kinds(&seal_without(1, &[36, 37, 38, 39])).contains(&"confirm"));
+}
+
+#[test]
+fn a_site_refuses_sound_teams_that_are_not_those_of_the_mandate() {
+    for (weight, lie) in [(10, None), (9, Some(Misbehaviour::TeamsAgainstMandate))] {
+        let mut play = in_teams();
+        let teams = Vec::from_iter(play.invitation.teams.iter().map(|it| Vec::from_iter(it.0.clone())));
+        let (root, lead) =
+            (play.root.clone(), play.root.kit(LEAD.parse().unwrap(), Role::Lead, &Default::default()));
+        play.sign_charter(|charter| {
+            let mandate = root.sign(make_the_leads(charter, &teams));
+            charter.delegation = Some(Delegation { mandate, lead: lead.membership() }.into());
+        });
+        play.invitation.charter = lead.key.sign(play.invitation.charter.body.clone());
+        let told = |team: &Team| Team(team.sites().map(|site| (site.clone(), weight)).collect());
+        play.invitation.teams = Arc::new(play.invitation.teams.iter().map(told).collect());
+        let effects = play.tell(0, Stage::Keys, [play.invitation()]);
+        match lie {
+            Some(lie) => assert_caught(&effects, lie),
+            None => assert!(kinds(&effects).contains(&"keys")),
+        }
+    }
 }
 
 #[test]

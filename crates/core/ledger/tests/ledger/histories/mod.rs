@@ -2,6 +2,7 @@
 //!
 //! Uploads are encoded and reviewed for real, but not masked or proven. `HISTORIES=10000` plays more of them.
 
+mod lead;
 mod operator;
 mod promises;
 pub mod ranking;
@@ -28,6 +29,8 @@ const SIZES: [usize; 3] = [3, 5, 12];
 const USUAL_UPDATE: f32 = 1e-4;
 /// From this seed on, the studies count whole teams. The earlier ones count whoever delivers.
 const FIRST_SEED_WITH_TEAMS: u64 = 1 << 32;
+/// From this one on, a lead has signed the study, and acts too.
+const FIRST_SEED_WITH_A_LEAD: u64 = 2 << 32;
 
 #[test]
 fn no_order_of_an_operators_acts_breaks_a_promise() {
@@ -38,6 +41,12 @@ fn no_order_of_an_operators_acts_breaks_a_promise() {
 #[test]
 fn no_order_of_an_operators_acts_breaks_a_promise_of_a_study_with_teams() {
     let broken = broken_promises(FIRST_SEED_WITH_TEAMS..FIRST_SEED_WITH_TEAMS + count_or(120));
+    assert!(broken.is_empty(), "{broken:#?}");
+}
+
+#[test]
+fn no_order_of_a_leads_and_an_operators_acts_breaks_a_promise() {
+    let broken = broken_promises(FIRST_SEED_WITH_A_LEAD..FIRST_SEED_WITH_A_LEAD + count_or(24));
     assert!(broken.is_empty(), "{broken:#?}");
 }
 
@@ -99,6 +108,9 @@ impl History {
             edit(charter, sites);
             if seed >= FIRST_SEED_WITH_TEAMS {
                 charter.accepted_risks.remove(&Risk::ChangingSites);
+            }
+            if seed >= FIRST_SEED_WITH_A_LEAD {
+                lead::put_under_a_mandate(charter, sites);
             }
         };
 

@@ -111,6 +111,8 @@ impl History {
             history.play_a_round();
         }
         history.demand_progress();
+        // A restore of the cluster would forget a revocation, since the rig has no kits.
+        history.end_the_mandate(|it| if it.rng.random() { it.let_the_lead_act() } else { it.amend() });
         history.stop_and_keep_the_last(seed % 2);
         (0..12).for_each(|_| history.act());
         history.verify_the_log();
@@ -138,6 +140,9 @@ impl History {
     }
 
     fn act(&mut self) {
+        if self.study().lead().is_some() && self.rng.random() {
+            return self.let_the_lead_act();
+        }
         ACTS.choose_weighted(&mut self.rng, |(_, often)| *often).unwrap().0(self);
     }
 
@@ -159,6 +164,10 @@ impl History {
     }
 
     fn revise(&mut self) {
+        // Otherwise the root would take nearly every lead's study over.
+        if self.study().charter.body.lead().is_some() && self.rng.random_ratio(3, 4) {
+            return;
+        }
         let (choice, cap) = (self.rng.random_range(0..4), self.rng.random_range(300..20_000));
         let code = wardround_identity::Digest::of(&u32::to_le_bytes(cap));
         if choice == 1 {

@@ -274,7 +274,7 @@ impl Promises {
             }
             Event::Paused { at_version, .. } => self.course.pause_at = Some(step_of(*at_version)),
             Event::Resumed { .. } => self.course.pause_at = None,
-            Event::Stopped { .. } => self.course.is_stopped = true,
+            Event::Stopped { .. } | Event::MandateEnded { .. } => self.course.is_stopped = true,
             Event::Amended { settings, .. } => {
                 if std::mem::take(&mut self.course.is_finished) || has_run_out {
                     self.ranking.renew_patience();

@@ -8,12 +8,12 @@ use wardround_protocol::{Consent, Exposed, Revision};
 use super::*;
 
 impl Rig {
-    /// The next revision. Until it is edited, it names every site and changes nothing.
+    /// The next revision. Until it is edited, it is the root's, names every site and changes nothing.
     pub fn revision(&mut self, edit: impl FnOnce(&mut Charter, &mut Revision)) -> Signed<Charter> {
         self.now = self.now + Duration::from_secs(1);
         let study = self.ledger.study().unwrap();
         let old = &study.charter.body;
-        let mut charter = Charter { signed_at: self.now, ..old.clone() };
+        let mut charter = Charter { signed_at: self.now, delegation: None, ..old.clone() };
         let mut revision = Revision {
             study: old.digest(),
             number: old.revision_number() + 1,
@@ -24,7 +24,7 @@ impl Rig {
             began_as_v1: false,
         };
         edit(&mut charter, &mut revision);
-        root().sign(Charter { revision: Some(revision.into()), ..charter })
+        wardround_fixtures::sign_charter(Charter { revision: Some(revision.into()), ..charter })
     }
 
     pub fn propose(&mut self, revision: &Signed<Charter>) -> Outcome {
