@@ -37,7 +37,7 @@ paths:
     get:
       summary: How far the study has got
       tags: [read]
-      x-roles: [site, reader, auditor, operator, node]
+      x-roles: [site, lead, reader, auditor, operator, node]
       parameters:
         - {name: study, in: query, description: "By default the caller's study that was started last, an unfinished one if there is any.", schema: {$ref: "#/components/schemas/Name"}, example: sepsis}
         - {name: current, in: query, description: "Whether the answer must show all that was committed before the request. That needs a majority of the replicas.", schema: {type: boolean}, example: true}
@@ -52,7 +52,7 @@ paths:
     get:
       summary: The status of each study that the caller belongs to, in the order of their starts
       tags: [read]
-      x-roles: [site, reader, auditor, operator, node]
+      x-roles: [site, lead, reader, auditor, operator, node]
       parameters:
         - {name: current, in: query, description: "Whether the answer must show all that was committed before the request. That needs a majority of the replicas.", schema: {type: boolean}, example: true}
       responses:
@@ -65,7 +65,7 @@ paths:
     get:
       summary: Every saved version of a study, oldest first
       tags: [read]
-      x-roles: [site, reader, operator]
+      x-roles: [site, lead, reader, operator]
       parameters:
         - {name: study, in: query, description: "Needed while several of the caller's studies are unfinished.", schema: {$ref: "#/components/schemas/Name"}, example: sepsis}
         - {name: number, in: query, description: "Lists only this version.", schema: {$ref: "#/components/schemas/Count"}, example: 1}
@@ -91,7 +91,7 @@ paths:
     get:
       summary: Who the nodes are, and the addresses that operators have given
       tags: [read]
-      x-roles: [site, reader, auditor, operator, node]
+      x-roles: [site, lead, reader, auditor, operator, node]
       responses:
         "200":
           description: Even from a node that is starting or was removed, and for an expired certificate.
@@ -102,7 +102,7 @@ paths:
     get:
       summary: Which replicas this node must hear after a restart, before it takes part again
       tags: [read]
-      x-roles: [site, reader, auditor, operator, node]
+      x-roles: [site, lead, reader, auditor, operator, node]
       responses:
         "200":
           description: Even from a node that is starting. `wardround status` asks every node when there is no leader.
@@ -123,7 +123,7 @@ paths:
     get:
       summary: Whether each node is ready, and its free space
       tags: [read]
-      x-roles: [site, reader, auditor, operator, node]
+      x-roles: [site, lead, reader, auditor, operator, node]
       responses:
         "200":
           description: The node asks each other node afresh.
@@ -162,7 +162,7 @@ paths:
     get:
       summary: A saved version; without a number, the newest
       tags: [read]
-      x-roles: [site, reader, operator]
+      x-roles: [site, lead, reader, operator]
       parameters:
         - {name: study, in: query, description: "By default the caller's study that was started last, an unfinished one if there is any.", schema: {$ref: "#/components/schemas/Name"}, example: sepsis}
         - {name: number, in: query, schema: {$ref: "#/components/schemas/Count"}, example: 1}
@@ -177,7 +177,7 @@ paths:
     get:
       summary: A saved version's bytes, which need a majority of the replicas
       tags: [read]
-      x-roles: [site, reader, operator]
+      x-roles: [site, lead, reader, operator]
       parameters:
         - {name: study, in: query, description: "By default the caller's study that was started last, an unfinished one if there is any.", schema: {$ref: "#/components/schemas/Name"}, example: sepsis}
         - {name: version, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}, example: 1}
@@ -194,7 +194,7 @@ paths:
     get:
       summary: The audit log
       tags: [read]
-      x-roles: [site, auditor, operator]
+      x-roles: [site, lead, auditor, operator]
       parameters:
         - {name: from, in: query, schema: {$ref: "#/components/schemas/Count"}, example: 0}
         - {name: unsigned, in: query, schema: {type: boolean}, example: false}
@@ -208,7 +208,7 @@ paths:
     get:
       summary: Proof that the audit log has only grown
       tags: [read]
-      x-roles: [site, auditor, operator]
+      x-roles: [site, lead, auditor, operator]
       parameters:
         - {name: old_size, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}, example: 1}
         - {name: new_size, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}, example: 3}
@@ -312,7 +312,7 @@ paths:
     post:
       summary: Renew the caller's certificate, even an expired one; nodes renew their own
       tags: [operate]
-      x-roles: [site, reader, auditor, operator]
+      x-roles: [site, lead, reader, auditor, operator]
       responses:
         "200":
           description: A `Certificate`.
@@ -323,7 +323,7 @@ paths:
     get:
       summary: The charters and revisions of each study that the caller belongs to, or that a proposed revision adds it to
       tags: [read]
-      x-roles: [site, reader, auditor, operator, node]
+      x-roles: [site, lead, reader, auditor, operator, node]
       responses:
         "200":
           description: One entry for each study.
@@ -344,7 +344,7 @@ paths:
     get:
       summary: What an operator's signed order must name, so that it holds in no other cluster and after no restore
       tags: [operate]
-      x-roles: [operator]
+      x-roles: [lead, operator]
       responses:
         "200":
           description: A root hash of the audit log, or null until the cluster has formed.
@@ -355,7 +355,7 @@ paths:
     post:
       summary: Steer a study, change the roster or the nodes, or rotate the cluster key; acts with one id take effect once
       tags: [operate]
-      x-roles: [operator]
+      x-roles: [lead, operator]
       parameters:
         - {name: id, in: query, schema: {$ref: "#/components/schemas/Count"}}
         - {name: origin, in: query, description: "From `/v1/origin`, unless that is null.", schema: {$ref: "#/components/schemas/Hash"}}
@@ -372,7 +372,7 @@ paths:
     post:
       summary: Start a study
       tags: [operate]
-      x-roles: [operator]
+      x-roles: [lead, operator]
       parameters:
         - {name: id, in: query, schema: {$ref: "#/components/schemas/Count"}}
         - {name: origin, in: query, description: "From `/v1/origin`, unless that is null.", schema: {$ref: "#/components/schemas/Hash"}}
@@ -389,7 +389,7 @@ paths:
     get:
       summary: The archive of a study's signed code
       tags: [operate]
-      x-roles: [site, reader, auditor, operator, node]
+      x-roles: [site, lead, reader, auditor, operator, node]
       parameters:
         - {name: digest, in: query, required: true, description: "The `code` in a charter of one of the caller's studies.", schema: {$ref: "#/components/schemas/Hash"}}
       responses:
@@ -402,7 +402,7 @@ paths:
     post:
       summary: Keep the code that a charter names, before that charter starts or revises a study
       tags: [operate]
-      x-roles: [operator]
+      x-roles: [lead, operator]
       requestBody: {description: "A `NewStudy`, with the archive in place of the model.", content: {application/octet-stream: {}}}
       responses:
         "200":

@@ -122,6 +122,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [The site agent](site-agent.md)
 - [One lasting agent for all studies](one-agent.md)
 - [Signed code, and approving with one command](signed-code.md)
+- [A mandate for a study lead](mandates.md)
 - [A round waits for a trainer's turn](waiting-for-a-turn.md)
 - [Proving at the site, while the words are sent](proving-at-the-site.md)
 - [A hospital's memory and processor time, with a large model](site-memory.md)

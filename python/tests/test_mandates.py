@@ -78,7 +78,9 @@ def test_new_code_needs_one_approval_or_trust_and_approved_code_needs_none(led):
     with pytest.raises(wardround.CommandError, match=r"(?s)time is up.*a, b: the hospital has not approved"):
         first.wait(timeout_s=0)
     led.consent(first.name, first.digest, "a", "b")
+    approved_at = time.time()
     assert first.wait(timeout_s=TIMEOUT_S).finished and led.moved(first.name) == 0.125
+    assert led.audit("saved")[0]["at"] / 1000 - approved_at < 10
 
     second = led.lead("lena-second", settings={"rate": 2})
     assert second.wait(timeout_s=TIMEOUT_S).version == 1
@@ -87,7 +89,10 @@ def test_new_code_needs_one_approval_or_trust_and_approved_code_needs_none(led):
     second.revise(led.folder / "study.toml")
     assert second.wait(timeout_s=TIMEOUT_S).version == 2
     assert second.model()["w"][0] == pytest.approx(led.models + 0.25, abs=1e-3)
-    assert [row["version"] for row in second.metrics()] == [0, 1]
+    assert [(row["version"], row["sites"], row["loss"]) for row in second.metrics()] == [
+        (0, 3, None),
+        (1, 3, None),
+    ]
 
     led.write_code(0.5)
     led.draft(second.name, is_new_model=False, rounds=3)

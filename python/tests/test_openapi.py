@@ -4,6 +4,7 @@ import json
 import os
 import re
 import signal
+import subprocess
 from urllib.parse import urlencode
 
 import jsonschema
@@ -12,6 +13,7 @@ import pytest
 import yaml
 
 from agent import ROOT
+from alliance import command
 from cluster import Cluster, wait_for
 from watched import STUDY, Reply, advance, ask, watched
 
@@ -20,12 +22,16 @@ OPERATIONS = {
     (method.upper(), path): it for path, methods in SPEC["paths"].items() for method, it in methods.items()
 }
 KITS = {"site": "site-3", "reader": "reader", "auditor": "auditor", "operator": "operator", "node": "node-2"}
+KITS["lead"] = "lead"
 
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     with watched(tmp_path_factory.mktemp("study"), enrolled=4) as cluster:
         advance(cluster, 1)
+        folder = cluster.folder
+        issue = f"alliance issue lead lead --root {folder}/root --out {folder}/lead"
+        subprocess.run(command(issue), check=True)
         yield cluster
 
 

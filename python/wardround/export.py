@@ -42,7 +42,14 @@ def to_csv(history: History, path: str | os.PathLike[str]) -> None:
 
 def to_table(history: History) -> list[dict[str, Any]]:
     """Flat rows for `pandas.DataFrame`. A row's `version` is the one that its figures are about."""
-    return [{"version": _evaluated_version(row)} | _figures(row) for row in history]
+    # A figure that is withheld in every row still gets its column.
+    withheld = [
+        name for row in history for name, value in row.items() if value is None and name != "provenance"
+    ]
+    return [
+        dict.fromkeys(["version", *withheld]) | _figures(row) | {"version": _evaluated_version(row)}
+        for row in history
+    ]
 
 
 def to_tensorboard(history: History, folder: str | os.PathLike[str]) -> None:

@@ -259,6 +259,7 @@ impl<H: Host> All<H> {
     fn start(&mut self, approval: Approval) {
         let (hospital, seats, own) = (self.hospital.clone(), Some(self.seats.clone()), approval.clone());
         hospital.options.vitals.of_study(&approval.study).change(|now| now.failure = None);
+        hospital.failures.report_now();
         let work = async move {
             let folder = place::folder_for(&hospital.options.state, &own)?;
             let listed = listed_folders::in_kit(own.kit())?.into_iter().rfind(|it| it.study == own.study);

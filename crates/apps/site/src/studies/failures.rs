@@ -48,6 +48,11 @@ impl Failures {
         self.by_study.send_if_modified(|all| all.remove(study).is_some());
     }
 
+    /// The hospital has approved a study, so the nodes should stop saying that it has not.
+    pub fn report_now(&self) {
+        self.by_study.send_modify(|_| {});
+    }
+
     /// Notes how the work for a study has ended.
     pub fn note_end(&self, study: &Name, outcome: &Result<()>) {
         match outcome.as_ref().err().and_then(cause_of) {
