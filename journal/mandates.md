@@ -46,4 +46,9 @@ A study claims its whole `max_rounds` and epsilon when it starts. Counting what 
 
 ## Measured
 
-MEASURED
+The tutorial's test, with a debug build, six hospitals and MiniLM (90 MB) on a busy machine of 32 cores, in one run: the first version was saved 10.5 s after the last approval. The last hospital's trainer took 7.4 s of that to start, which includes importing PyTorch and Transformers. Downloading, training and uploading took 2.4 s, and all else 0.7 s. A run on four cores took 15.8 s.
+The aim was the training and 10 s. The first run met it even if the trainer's start does not count as training. The run on four cores, where six trainers start at once, can have met it only if that counts, and was not broken down. No release build was timed.
+
+## Not built
+
+The dashboard and `roster list` are closed to a lead. An agent without `--all` approves nothing by itself. The deterministic simulation has the lead's orders, but its hospitals approve directly, so only the tests with real processes cover an agent's own approvals.

@@ -29,7 +29,7 @@ KITS["lead"] = "lead"
 def cluster(tmp_path_factory):
     with watched(tmp_path_factory.mktemp("study"), enrolled=4) as cluster:
         advance(cluster, 1)
-        folder = cluster.folder
+        folder = cluster.folder / "cluster"
         issue = f"alliance issue lead lead --root {folder}/root --out {folder}/lead"
         subprocess.run(command(issue), check=True)
         yield cluster
