@@ -14,6 +14,7 @@ mod mistakes;
 mod office;
 mod operations;
 mod proxies;
+mod quick_studies;
 mod renewals;
 mod roles;
 mod sites;
