@@ -108,6 +108,20 @@ fn a_tied_copy_is_not_sent_and_stays_equal_to_its_source() {
     wardround_model::Base::from(Model::parse(next.model).unwrap()).check_values(&Default::default()).unwrap();
 }
 
+#[test]
+fn a_step_that_several_threads_apply_gives_the_same_file_with_many_small_tensors_among_large_ones() {
+    let lengths = [vec![1_100_003, 0, 600_000], vec![3; 17_000]].concat();
+    let tensor = |(index, &len): (usize, &usize)| {
+        let dtype = if index == 2 { DType::BF16 } else { DType::F32 };
+        (Tensor::new(format!("t{index:05}"), [len], dtype), vec![0x3c; len * dtype.size()])
+    };
+    let base = Model::from_tensors(lengths.iter().enumerate().map(tensor)).unwrap();
+    let change = Vec::from_iter(draw(2, 1e-3).into_iter().cycle().take(base.layout().parameters()));
+    let next = step(&base, Update::from_flat(base.layout(), &change), 0.02);
+    assert!(*base.bytes() != next.model);
+    assert!(base.after_compact_step(&next.compact_step.unwrap()).unwrap() == next.model);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
     #[test]
