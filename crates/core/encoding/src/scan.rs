@@ -11,6 +11,9 @@ pub(crate) const CHUNK: usize = 4096;
 /// The fewest chunks that are worth waking another thread for.
 pub(crate) const CHUNKS_PER_THREAD: usize = 32;
 
+/// Smaller tensors stay on one thread. What is made of them outweighs their values, and would swell each thread's heap.
+const LEAST_MEAN_LEN: usize = 256;
+
 /// An update, and the model on which it was trained.
 #[derive(Clone, Copy)]
 pub struct Trained<'a> {
@@ -75,7 +78,8 @@ pub(crate) fn for_each_tensor<T: Send>(
     visit: impl Fn(usize, &Extent) -> T + Sync,
 ) -> Vec<T> {
     let visit = |(tensor, extent)| visit(tensor, extent);
-    if extents.iter().map(|it| it.len).sum::<usize>() < 2 * CHUNKS_PER_THREAD * CHUNK {
+    let values: usize = extents.iter().map(|it| it.len).sum();
+    if values < (2 * CHUNKS_PER_THREAD * CHUNK).max(LEAST_MEAN_LEN * extents.len()) {
         return extents.iter().enumerate().map(visit).collect();
     }
     extents.par_iter().enumerate().map(visit).collect()

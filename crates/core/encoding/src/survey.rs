@@ -31,6 +31,9 @@ const SHIFT: f64 = power_of_two(52);
 /// The elements that are read at a time. A read of the model is a system call, which costs as much as surveying a thousand.
 const BLOCK: usize = 4 * CHUNK;
 
+/// Bounds what is held of tensors that have been read and not yet judged.
+const TENSORS_AT_ONCE: usize = 4096;
+
 /// What the elements of a tensor that moved have in common.
 #[derive(Clone, Copy, Default)]
 #[cfg_attr(test, derive(Debug, PartialEq))]
@@ -80,8 +83,11 @@ impl Survey {
         trained: Trained,
         seed: u32,
     ) -> Result<(Zeroizing<blake3::Hasher>, Vec<Self>), UpdateError> {
-        let tensors = for_each_tensor(&terms.tensors, |tensor, &Extent { len, format, .. }| {
-            trained.scan_by(BLOCK, tensor, len, |it| (Self::of(it, format), peak_and_hashes(it, format)))
+        let tensors = terms.tensors.chunks(TENSORS_AT_ONCE).enumerate().flat_map(|(batch, extents)| {
+            for_each_tensor(extents, |index, &Extent { len, format, .. }| {
+                let tensor = batch * TENSORS_AT_ONCE + index;
+                trained.scan_by(BLOCK, tensor, len, |it| (Self::of(it, format), peak_and_hashes(it, format)))
+            })
         });
         let mut hasher = Zeroizing::new(blake3::Hasher::new_derive_key("wardround encoding v1 dither"));
         hasher.update(&seed.to_le_bytes());
