@@ -39,7 +39,7 @@ NODE_PHASES = {
     "Node has its last upload": r"the upload of \S+ for round {} has arrived",
     "Node has unmasked its rows": r"of round {} are unmasked",
     "Node has the step": r"the step of round {} is here",
-    "Node knows the version saved": r"saved a version .* round={} ",
+    "A majority has the version": r"a majority has made the version of round {}$",
 }
 
 
@@ -194,8 +194,10 @@ def show_phases(played: Round, logs: list[str]) -> None:
 def durations(site: Site, until: float) -> dict[str, float]:
     """How long the site did each thing. One that never finishes a phase stays in it."""
     spent, last = {}, 0.0
+    # A site that sends the update of an earlier attempt again skips these.
+    finished = {"Has the model": 0.0, "Has trained": 0.0} | site.finished
     for phase, activity in WAY_OF_AN_UPDATE.items():
-        end = min(until, max(last, site.finished.get(phase, until)))
+        end = min(until, max(last, finished.get(phase, until)))
         spent[activity], last = end - last, end
     return spent
 
