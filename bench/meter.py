@@ -2,11 +2,12 @@
 
 python bench/meter.py NAME.meter COMMAND...
 
-`where_time_goes.py` reads the file. Each line is a JSON object of counters that only grow.
+`where_time_goes.py` reads the file. Each line is a JSON object. Start it on the disk that has the data.
 """
 
 import json
 import os
+import shutil
 import subprocess
 import sys
 import time
@@ -77,6 +78,7 @@ def main() -> None:
                 "own_user": sum(user for user, _ in used.values()),
                 "own_system": sum(system for _, system in used.values()),
                 "own_memory": memory,
+                "disk_used": shutil.disk_usage(".").used,
                 "links": links(),
                 "disks": disks(),
             }

@@ -282,9 +282,22 @@ def show_machines(
             rows.append([f"{kind.capitalize()}s, {name}", *cells, f"{1 - idle[-1]:.0%} to {1 - idle[0]:.0%}"])
     if uses:
         table(["Shares of all cores", *uses[0], "Least and most busy"], *rows)
+
+
+def show_space(played: Round, meters: dict[str, list[list[Fact]]]) -> None:
     for kind, machines in meters.items():
-        peak = max(note["own_memory"] for notes in machines for note in notes)
-        print(f"The most memory of any {kind} in the whole run was {peak / 1e9:.1f} GB.")
+        during = [[note for note in notes if played.start <= note["at"] <= played.end] for notes in machines]
+        memory = max(note["own_memory"] for notes in during for note in notes)
+        used = [[note["disk_used"] for note in notes] for notes in during]
+        ends = [(notes[0]["disks"], notes[-1]["disks"]) for notes in during]
+        written = sum(
+            max((last[name][0] - first[name][0] for name in first), default=0) for first, last in ends
+        )
+        print(
+            f"A {kind} took up to {memory / 1e9:.1f} GB of memory in this round, and its use of the disk "
+            f"varied by up to {max(max(it) - min(it) for it in used) / 1e9:.1f} GB. "
+            f"The {kind}s wrote {written / played.bytes_up:.2f} bytes for each uploaded byte."
+        )
 
 
 def read_lines(path: Path) -> list[Fact]:
@@ -321,6 +334,7 @@ def main() -> None:
     show_phases(played, [path.read_text() for path in args.folder.rglob("node-*.log")])
     show_sites(played, most, len(meters.get("host", [])))
     show_machines(played, meters, stretches)
+    show_space(played, meters)
 
 
 if __name__ == "__main__":

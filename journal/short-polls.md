@@ -32,6 +32,7 @@ A site that has trained gets half of the hold that it gave up as a grace. So in 
 
 **The cost.** 300 sites that have trained send 150 polls a second. A site whose hold was over 2 s opens one more connection in each round. In a round that is much shorter than its box, a link that fails for over 6 s now loses the round where it had up to 24 s.
 
-**What stays.** A dropout that was still training in a round over 400 s old is awaited for 44 s if its node freezes within those 20 s. An upload at a frozen node waits there for as long as it had been sending, up to 10 s, and for two probes.
+**What stays.** A dropout that was still training in a round over 400 s old is awaited for 44 s if its node freezes within those 20 s. For 44 s after all nodes have started, a leader of such a study still takes nobody for offline.
+An upload at a frozen node waits there for as long as it had been sending, up to 10 s, and for two probes.
 
 **The tests.** The deterministic script `dropout-of-a-frozen-node` demands the seal within 12 s, and it comes after 8. In three runs of real processes, twelve sites trained for about a minute, and nodes froze or were cut off from them when a few were still at work. Every version counted all twelve.

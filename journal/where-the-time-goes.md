@@ -9,7 +9,7 @@ Three nodes, a runner and sixteen hosts of 8 cores are the smallest fleet that c
 ## Before the new encoding and ring rows
 
 This is [`sites300_20m.toml`](../scenarios/sites300_20m.toml) with `--teams`, at `0a7c4b72`. It has 300 sites and 20M parameters, a tenth drop out, and nobody trains, so all of the time is ours.
-[The simulator's manual](../testing/sim/README.md#where-the-time-goes) has the commands. The machines were virtual AMD EPYCs with IFMA, 2 ms apart. Their traffic goes through tunnels that use their own cores, and other tenants took up to a third of some hosts.
+[The simulator's manual](../testing/sim/README.md#where-the-time-goes) has the commands. The machines were virtual AMD EPYCs with IFMA, 2 ms apart. Their traffic goes through tunnels that use their own cores, and other tenants took over a third of one host.
 Both runs had no violation, no aborted round and no node that stepped aside.
 
 | Seconds | Version 1 | Version 2 | Version 3, with the fault | Version 4 |
@@ -57,7 +57,6 @@ A node's disk wrote 0.35 GB/s. The last two rows are this program's work and no 
 | Node has its last upload | 3 | 28.91 | 29.12 | 30.09 | 30.09 | 0.00 |
 | Node has unmasked its rows | 3 | 32.59 | 32.61 | 32.62 | 32.62 | 0.00 |
 | Node has the step | 3 | 32.87 | 32.96 | 32.96 | 32.96 | 0.00 |
-| Node knows the version saved | 3 | 33.18 | 33.18 | 33.18 | 33.18 | 0.00 |
 
 | Request | Count | Median, s | Slowest 1%, s |
 |---|--:|--:|--:|
@@ -110,3 +109,27 @@ The first table comes from each site's requests. The second comes from the kerne
 ## The second question
 
 With the new encoding and ring rows the sites need a quarter of the processor time. What binds then, and does it hold with 600 sites, uneven links and trainers, and a leader that freezes at the peak? The fleet is the same.
+
+These are single runs of "sim tests: leave out the attempts that send only samples", which still had the old intake and the long polls. The nodes took in 14.4 Gbit/s and sent 17.6. Neither run had a violation or a node that stepped aside.
+
+| Seconds | Version 1 | Version 2 | Version 3 | Version 4 |
+|---|--:|--:|--:|--:|
+| `sites300_20m`; the leader is killed in version 3 | 50 | 38 | 29 | 40 |
+| [`sites600_uneven`](../scenarios/sites600_uneven.toml); it is frozen in version 4 | 152 | 109 | 67 | 71 |
+
+- **The links bind now.** A site needed 1.6 to 2 CPU seconds where it had needed 4.8, and the hosts were half idle. With no model to download, 90% of the uploads were verified after 10.5 s, and the links needed 7.3.
+- **Yet no version of 300 sites was much quicker.** Other tenants took half of one host, whose sites were 9 s later than the rest in every round. Version 4 began without the killed node, so two links carried it. Its last upload then waited 6.5 s for others to share its sum.
+- **An attempt for samples is dear at this size.** Versions 1 and 2 begin with one. It calls no trainer twice, but it waits for the slowest trainer and for the dropouts. Only then do the uploads begin, so none overlaps a training. That cost 42 s among 600 uneven sites. In their version 1, the attempt after it did not fit either.
+- **Among uneven sites, the tail is the trainers' and the thin links'.** In version 3, 90% were verified after 38 s and the last after 60. The last 54 had trained for 17 s and sent for 11, against 8 and 3 for the median site. The nodes were 78% idle meanwhile.
+- **Removing masks grows faster than the sites.** It took 4.3 s for 168 absent sites of 600, whose ring is wider. [Counting the masks first](packed-words.md#many-masks-at-once) came of this.
+- **The leader's other work for each site is small.** Among 600 sites the cohort stood after 3.2 s, behind the downloads, and the confirmations and mask keys took 0.9 s.
+
+### Not built: downloads in turn
+
+All sites share the nodes' links, so among 600 the first had the model after 6.8 s and the last after 12. Served one after another, half would start 5 s sooner, and their uploads would overlap the others' downloads.
+But a node cannot tell its own full link from a site's thin one. Sixteen places that are each held for 0.4 s would cap a fast node at 1 GB/s, and would delay the thin sites, which are the ones that end a real round.
+Starting downloads at the best rate seen so far doubles their time wherever the sites' own links bind. Both are estimates. With real training the gain is a few seconds in ten minutes, so we left it.
+
+## The third question
+
+With the finished intake, the short polls and the new encoding together: how far is the main job from its limit, and do three nodes carry 300 uploads of 100M parameters in 80 s, within 8 GB of memory and of scratch space? The fleet is the same.

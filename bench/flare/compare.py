@@ -30,14 +30,16 @@ def main() -> None:
     parser.add_argument("--runs", type=int, default=3, help="of each system; the median decides")
     parser.add_argument("--only", nargs="+", choices=LOADS, default=list(LOADS))
     parser.add_argument("--parameters", type=int, help="in place of the load's own")
-    parser.add_argument("--alone", action="store_true", help="time wardround alone")
+    parser.add_argument("--skip", nargs="+", default=[], metavar="TUNING", help="leave these of FLARE's out")
     options = parser.parse_args()
     for load in options.only:
         parameters, sites, rounds, tunings = LOADS[load]
         parameters = options.parameters or parameters
         systems: dict[str, Play] = {"wardround": partial(play_wardround, options.program.resolve())}
         systems |= {
-            f"FLARE, {tuning}": partial(play_flare, tuning) for tuning in tunings if not options.alone
+            f"FLARE, {tuning}": partial(play_flare, tuning)
+            for tuning in tunings
+            if tuning not in options.skip
         }
         runs: dict[str, list[dict[str, float]]] = {name: [] for name in systems}
         for _ in range(options.runs):
