@@ -7,6 +7,7 @@ use std::fs;
 use std::io::{self, BufReader, ErrorKind, Read, Seek, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::thread::{self, JoinHandle};
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
@@ -77,7 +78,13 @@ pub struct NewFile {
     /// The file that is replaced. There is none for a device such as /dev/stdout, which gets the bytes only at the end,
     /// when they have been checked.
     target: Option<PathBuf>,
+    unsynced_bytes: usize,
+    /// A sync that runs beside the writes, so that the last one has little to do.
+    syncing: Option<JoinHandle<io::Result<()>>>,
 }
+
+/// A long file is synced whenever so many bytes have been added, unless the last sync still runs.
+const BYTES_BETWEEN_SYNCS: usize = 32 << 20;
 
 impl NewFile {
     /// How the name of a file begins until it is finished.
@@ -111,7 +118,7 @@ impl NewFile {
                 .permissions(fs::Permissions::from_mode(mode))
                 .tempfile_in(folder_of(target)),
         };
-        Ok(Self { draft: naming(path, draft)?, path: path.into(), target })
+        Ok(Self { draft: naming(path, draft)?, path: path.into(), target, unsynced_bytes: 0, syncing: None })
     }
 
     pub fn as_file(&self) -> &fs::File {
@@ -119,7 +126,9 @@ impl NewFile {
     }
 
     pub fn append(&mut self, bytes: &[u8]) -> Result<()> {
-        naming(&self.path, self.draft.as_file().write_all(bytes))
+        self.unsynced_bytes += bytes.len();
+        let appended = self.draft.as_file().write_all(bytes).and_then(|()| self.sync_if_due());
+        naming(&self.path, appended)
     }
 
     /// Takes back all that was appended.
@@ -130,14 +139,27 @@ impl NewFile {
         naming(&self.path, self.draft.as_file().set_len(0).and_then(|()| self.draft.rewind()))
     }
 
+    fn sync_if_due(&mut self) -> io::Result<()> {
+        let is_idle = self.syncing.as_ref().is_none_or(JoinHandle::is_finished);
+        if self.target.is_some() && self.unsynced_bytes >= BYTES_BETWEEN_SYNCS && is_idle {
+            outcome_of(self.syncing.take())?;
+            let file = self.draft.as_file().try_clone()?;
+            // Without a thread, the last sync does it all.
+            self.syncing = thread::Builder::new().spawn(move || file.sync_data()).ok();
+            self.unsynced_bytes = 0;
+        }
+        Ok(())
+    }
+
     pub fn finish(self) -> Result<()> {
-        let Self { path, mut draft, target } = self;
+        let Self { path, mut draft, target, syncing, .. } = self;
         let finish = || {
             let Some(target) = target else {
                 draft.rewind()?;
                 let mut device = fs::File::options().append(true).open(&path)?;
                 return io::copy(draft.as_file_mut(), &mut device).map(drop);
             };
+            outcome_of(syncing)?;
             draft.as_file().sync_all()?;
             draft.persist(&target)?;
             fs::File::open(folder_of(&target))?.sync_all()
@@ -168,6 +190,11 @@ pub fn file_behind(path: &Path) -> io::Result<Option<PathBuf>> {
         }
     }
     Err(rustix::io::Errno::LOOP.into())
+}
+
+/// Linux reports a failed sync only once, so none may go unheard.
+fn outcome_of(syncing: Option<JoinHandle<io::Result<()>>>) -> io::Result<()> {
+    syncing.map_or(Ok(()), |it| it.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
 }
 
 fn folder_of(absolute: &Path) -> &Path {
