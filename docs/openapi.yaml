@@ -634,6 +634,21 @@ paths:
           content: {application/octet-stream: {}}
         "403": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Unavailable"}
+  /peer/head_start:
+    put:
+      summary: Have the node hold the start of a first model, which a later shipment of that file then need not bring
+      tags: [peer]
+      x-roles: [node]
+      parameters:
+        - {name: id, in: query, required: true, schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: len, in: query, required: true, description: "The length of the whole file.", schema: {$ref: "#/components/schemas/Count"}}
+      requestBody: {description: "Its first bytes.", content: {application/octet-stream: {}}}
+      responses:
+        "200":
+          description: The node holds them for a short while, and promises nothing.
+          content: {application/octet-stream: {}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
   /peer/batch:
     get:
       summary: A range of a batch's bytes, which are its sum of masked words and then each upload's commitments

@@ -13,8 +13,8 @@ use crate::backup::Snapshot;
 use crate::peers::chunk_transfer::{ChunkSet, Received};
 use crate::peers::vitals::Condition;
 use crate::peers::{
-    Copied, CopyLabel, FileLabel, FileList, Made, Order, Part, PartialSum, RangeOutcome, Report, SumHead,
-    SumLabel, Wanted, WantedBytes, WantedChunks, WantedRow, WantedSlices, WantedSum,
+    Arriving, Copied, CopyLabel, FileLabel, FileList, Made, Order, Part, PartialSum, RangeOutcome, Report,
+    SumHead, SumLabel, Wanted, WantedBytes, WantedChunks, WantedRow, WantedSlices, WantedSum,
 };
 
 const CRATES: &[&str] = &[
@@ -143,6 +143,7 @@ fn peer_messages() -> Samples {
         .binary::<WantedSum>("WantedSum")
         .binary::<PartialSum>("PartialSum")
         .json::<Wanted>("Wanted")
+        .json::<Arriving>("Arriving")
         .json::<WantedBytes>("WantedBytes")
         .json::<FileLabel>("FileLabel")
         .json::<CopyLabel>("CopyLabel")

@@ -31,7 +31,7 @@ pub fn round(step: &mut [f64], error: f64, bytes: &mut Vec<u8>) {
             Block::Rounded { width, unit } => {
                 bytes.push(width.bits() as u8);
                 bytes.extend(&unit.to_le_bytes()[8 - UNIT_BYTES..]);
-                bytes.extend(Words::from_signed(width, codes).as_bytes());
+                wardround_words::append_packed(width, codes, bytes);
             }
             Block::Unrounded => {
                 bytes.push(UNROUNDED);

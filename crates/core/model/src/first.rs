@@ -14,7 +14,7 @@ use crate::file::file_type;
 use crate::header::{Entries, METADATA, header_bytes, pieces};
 use crate::layout::{BUFFERS_KEY, STATISTICS_KEY};
 use crate::ties::TIES_KEY;
-use crate::{Base, BaseError, Header, Model, ModelError, ReadRange, Stored, Tensor, TensorTerms};
+use crate::{Base, BaseError, Header, Model, ModelError, ReadRange, Stored, Tensor, TensorTerms, TreeHasher};
 
 /// Ranges of other files, one after the other.
 #[derive(Default)]
@@ -134,10 +134,10 @@ impl Base {
 
     /// The plain hashes of the file's first `start` bytes, and of all of it.
     pub fn hashes(&self, start: u64) -> io::Result<[blake3::Hash; 2]> {
-        let (mut hasher, len) = (blake3::Hasher::new(), self.file().size());
+        let (mut hasher, len) = (TreeHasher::default(), self.file().size());
         let mut up_to =
-            |range| self.file().visit(range, &mut |it| _ = hasher.update(it)).map(|()| hasher.finalize());
-        Ok([up_to(0..start.min(len))?, up_to(start.min(len)..len)?])
+            |end| hasher.read_up_to(end, |at, it| self.file().read_at(at, it)).map(|()| hasher.finalize());
+        Ok([up_to(start.min(len))?, up_to(len)?])
     }
 
     /// Reads the whole file into memory, as it is.

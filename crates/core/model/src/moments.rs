@@ -6,9 +6,10 @@
 
 use std::ops::Range;
 
+use multiversion::multiversion;
 use serde::{Deserialize, Serialize};
 
-use crate::{Adaptive, DType, Layout, Optimizer, Real, Tensor, is_pooled};
+use crate::{Adaptive, DType, Layout, Optimizer, ReadRange, Real, Tensor, is_pooled};
 
 /// The sums of squares from which a tensor's sensitivity follows.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -24,6 +25,16 @@ pub(crate) struct StateLayout {
     tensors: Vec<(usize, DType, usize)>,
     len: usize,
 }
+
+/// The moments of a run of one tensor's elements. Its memory is used again for the next run.
+#[derive(Default)]
+pub(crate) struct Moments {
+    pub values: Vec<f64>,
+    stored: Vec<u8>,
+}
+
+/// Separate sums for so many lanes let the compiler use vector instructions, and give the same bits on every machine.
+const LANES: usize = 16;
 
 impl StateLayout {
     pub fn new(optimizer: &Optimizer, layout: &Layout) -> Self {
@@ -64,6 +75,10 @@ impl Optimizer {
         StateLayout::new(self, layout).len
     }
 
+    pub fn has_state(&self) -> bool {
+        self.moments() > 0
+    }
+
     /// The moments of so many elements before the first step.
     pub(crate) fn at_rest(&self, elements: usize) -> Vec<f64> {
         match self {
@@ -75,66 +90,13 @@ impl Optimizer {
 
     /// Turns the mean update in `change` into the change of the weights, and advances the `moments`.
     pub(crate) fn advance(&self, change: &mut [f64], moments: &mut [f64]) {
-        match *self {
-            Self::FedAvg { learning_rate: Real(rate) } => change.iter_mut().for_each(|mean| *mean *= rate),
-            Self::FedAvgM { learning_rate: Real(rate), momentum: Real(momentum) } => {
-                for (mean, velocity) in change.iter_mut().zip(moments) {
-                    *velocity = momentum * *velocity + *mean;
-                    *mean = rate * *velocity;
-                }
-            }
-            Self::Nesterov { learning_rate: Real(rate), momentum: Real(momentum) } => {
-                for (mean, velocity) in change.iter_mut().zip(moments) {
-                    *velocity = momentum * *velocity + *mean;
-                    *mean = rate * (*mean + momentum * *velocity);
-                }
-            }
-            Self::FedAdam(adaptive) => adaptive.advance(change, moments, |second, square| second - square),
-            Self::FedYogi(adaptive) => adaptive.advance(change, moments, |second, square| {
-                if second == square { 0.0 } else { square.copysign(second - square) }
-            }),
-        }
+        advance(*self, change, moments)
     }
 
     /// How errors in `mean` show in the step that has led to these `moments`. Momentum can cancel a mean but not its errors,
     /// and an adaptive optimizer divides each element by its own size, which magnifies the errors of the small ones.
     pub(crate) fn spread(&self, mean: &[f64], moments: &[f64]) -> Spread {
-        // An element that no site moved was not rounded.
-        let of_element = |mean: f64, error: f64, step: f64| Spread {
-            errors: if mean == 0.0 { 0.0 } else { error * error },
-            steps: step * step,
-        };
-        match *self {
-            Self::FedAvg { .. } => Spread::default(),
-            Self::FedAvgM { momentum: Real(momentum), .. } => {
-                let error = (1.0 - momentum * momentum).sqrt().recip();
-                let elements = mean.iter().zip(moments);
-                elements.map(|(&mean, &velocity)| of_element(mean, error, velocity)).sum()
-            }
-            Self::Nesterov { momentum: Real(momentum), .. } => {
-                // This round's error counts 1 + m times, and that of k rounds ago m^(k + 1) times.
-                let (newest, square) = (1.0 + momentum, momentum * momentum);
-                let error = (newest * newest + square * square / (1.0 - square)).sqrt();
-                let elements = mean.iter().zip(moments);
-                elements.map(|(&mean, &velocity)| of_element(mean, error, mean + momentum * velocity)).sum()
-            }
-            Self::FedAdam(adaptive) | Self::FedYogi(adaptive) => {
-                let Adaptive { beta1: Real(beta1), beta2: Real(beta2), tau: Real(tau), .. } = adaptive;
-                let in_first = ((1.0 - beta1) / (1.0 + beta1)).sqrt();
-                let of_adaptive = |(&mean, &[first, second]): (&f64, &[f64; 2])| {
-                    let (root, divisor) = (second.sqrt(), second.sqrt() + tau);
-                    // The errors of all rounds move Adam's root by at most the first of these. Yogi subtracts squares,
-                    // which can leave a root that is far smaller than the mean.
-                    let in_root = (1.0 - beta2).sqrt().max((1.0 - beta2) * mean.abs() / root.max(tau));
-                    // This part counts even if the mean is zero, since a mean that was rounded to zero leaves the least
-                    // divisor. An element that has never moved has no step.
-                    let (step, own) =
-                        (first / divisor, of_element(mean, in_first / divisor, first / divisor));
-                    Spread { errors: own.errors + (step * in_root / divisor).powi(2), ..own }
-                };
-                mean.iter().zip(moments.as_chunks().0).map(of_adaptive).sum()
-            }
-        }
+        spread(*self, mean, moments)
     }
 
     fn moments(&self) -> usize {
@@ -146,8 +108,109 @@ impl Optimizer {
     }
 }
 
-/// Appends the moments of a run of one tensor's elements, held within the finite range of their type.
-pub(crate) fn store(tensor: &Tensor, moments: &[f64], state: &mut Vec<u8>) {
+impl Moments {
+    /// Reads these bytes of a state, whose moments have this type.
+    pub fn read<R: ReadRange>(
+        &mut self,
+        state: &mut R,
+        bytes: Range<usize>,
+        dtype: DType,
+    ) -> Result<(), R::Error> {
+        self.stored.resize(bytes.len(), 0);
+        state.read_into(bytes.start, &mut self.stored)?;
+        self.values.resize(bytes.len() / dtype.size(), 0.0);
+        dtype.read(&self.stored, &mut self.values);
+        Ok(())
+    }
+
+    /// Appends them to `state`, held within the finite range of their type.
+    pub fn store(&self, tensor: &Tensor, state: &mut Vec<u8>) {
+        store(tensor, &self.values, state)
+    }
+}
+
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
+pub(crate) fn all_finite(values: &[f64]) -> bool {
+    wardround_encoding::peak(values).is_finite()
+}
+
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
+fn advance(optimizer: Optimizer, change: &mut [f64], moments: &mut [f64]) {
+    match optimizer {
+        Optimizer::FedAvg { learning_rate: Real(rate) } => change.iter_mut().for_each(|mean| *mean *= rate),
+        Optimizer::FedAvgM { learning_rate: Real(rate), momentum: Real(momentum) } => {
+            for (mean, velocity) in change.iter_mut().zip(moments) {
+                *velocity = momentum * *velocity + *mean;
+                *mean = rate * *velocity;
+            }
+        }
+        Optimizer::Nesterov { learning_rate: Real(rate), momentum: Real(momentum) } => {
+            for (mean, velocity) in change.iter_mut().zip(moments) {
+                *velocity = momentum * *velocity + *mean;
+                *mean = rate * (*mean + momentum * *velocity);
+            }
+        }
+        Optimizer::FedAdam(adaptive) => adaptive.advance(change, moments, |second, square| second - square),
+        Optimizer::FedYogi(adaptive) => adaptive.advance(change, moments, |second, square| {
+            if second == square { 0.0 } else { square.copysign(second - square) }
+        }),
+    }
+}
+
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
+fn spread(optimizer: Optimizer, mean: &[f64], moments: &[f64]) -> Spread {
+    // An element that no site moved was not rounded.
+    let of_element = |mean: f64, error: f64, step: f64| Spread {
+        errors: if mean == 0.0 { 0.0 } else { error * error },
+        steps: step * step,
+    };
+    match optimizer {
+        Optimizer::FedAvg { .. } => Spread::default(),
+        Optimizer::FedAvgM { momentum: Real(momentum), .. } => {
+            let error = (1.0 - momentum * momentum).sqrt().recip();
+            sum_in_lanes(mean, moments, |mean, velocity| of_element(mean, error, velocity))
+        }
+        Optimizer::Nesterov { momentum: Real(momentum), .. } => {
+            // This round's error counts 1 + m times, and that of k rounds ago m^(k + 1) times.
+            let (newest, square) = (1.0 + momentum, momentum * momentum);
+            let error = (newest * newest + square * square / (1.0 - square)).sqrt();
+            sum_in_lanes(mean, moments, |mean, velocity| of_element(mean, error, mean + momentum * velocity))
+        }
+        Optimizer::FedAdam(adaptive) | Optimizer::FedYogi(adaptive) => {
+            let Adaptive { beta1: Real(beta1), beta2: Real(beta2), tau: Real(tau), .. } = adaptive;
+            let (in_first, least_in_root) = (((1.0 - beta1) / (1.0 + beta1)).sqrt(), (1.0 - beta2).sqrt());
+            sum_in_lanes(mean, moments.as_chunks().0, |mean, [first, second]| {
+                let (root, divisor) = (second.sqrt(), second.sqrt() + tau);
+                // The errors of all rounds move Adam's root by at most the first of these. Yogi subtracts squares,
+                // which can leave a root that is far smaller than the mean.
+                let in_root = least_in_root.max((1.0 - beta2) * mean.abs() / root.max(tau));
+                // This part counts even if the mean is zero, since a mean that was rounded to zero leaves the least
+                // divisor. An element that has never moved has no step.
+                let (step, own) = (first / divisor, of_element(mean, in_first / divisor, first / divisor));
+                Spread { errors: own.errors + (step * in_root / divisor).powi(2), ..own }
+            })
+        }
+    }
+}
+
+#[inline(always)]
+fn sum_in_lanes<M: Copy>(mean: &[f64], moments: &[M], of_element: impl Fn(f64, M) -> Spread) -> Spread {
+    let ((means, last_means), (moments, last_moments)) =
+        (mean.as_chunks::<LANES>(), moments.as_chunks::<LANES>());
+    let (mut errors, mut steps) = ([0.0; LANES], [0.0; LANES]);
+    for (means, moments) in means.iter().zip(moments) {
+        for lane in 0..LANES {
+            let spread = of_element(means[lane], moments[lane]);
+            errors[lane] += spread.errors;
+            steps[lane] += spread.steps;
+        }
+    }
+    let lanes = errors.into_iter().zip(steps).map(|(errors, steps)| Spread { errors, steps });
+    lanes.chain(last_means.iter().zip(last_moments).map(|(&mean, &moments)| of_element(mean, moments))).sum()
+}
+
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
+fn store(tensor: &Tensor, moments: &[f64], state: &mut Vec<u8>) {
     let start = state.len();
     state.resize(start + moments.len() * moment_type(tensor).size(), 0);
     let state = &mut state[start..];
@@ -178,6 +241,7 @@ impl std::iter::Sum for Spread {
 
 impl Adaptive {
     /// `excess` says how far the second moment is above the squared update. Adam and Yogi differ in nothing else.
+    #[inline(always)]
     fn advance(self, change: &mut [f64], moments: &mut [f64], excess: impl Fn(f64, f64) -> f64) {
         let Self { learning_rate: Real(rate), beta1: Real(beta1), beta2: Real(beta2), tau: Real(tau) } = self;
         for (mean, [first, second]) in change.iter_mut().zip(moments.as_chunks_mut().0) {

@@ -9,6 +9,11 @@ pub trait ReadRange {
     type Error: From<ModelError>;
 
     fn read(&mut self, range: Range<usize>) -> Result<Vec<u8>, Self::Error>;
+
+    /// Fills `buffer` with the bytes from `start` on.
+    fn read_into(&mut self, start: usize, buffer: &mut [u8]) -> Result<(), Self::Error> {
+        self.read(start..start + buffer.len()).map(|bytes| buffer.copy_from_slice(&bytes))
+    }
 }
 
 impl ReadRange for &[u8] {

@@ -12,4 +12,4 @@ mod vector;
 
 pub use masking::Sign;
 pub use stream::Stream;
-pub use vector::{Malformed, Width, Words, add_packed};
+pub use vector::{Malformed, Width, Words, add_packed, append_packed};

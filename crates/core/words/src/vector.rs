@@ -58,13 +58,7 @@ impl Words {
     /// Packs each value modulo `2^width`.
     pub fn from_signed(width: Width, values: &[i64]) -> Self {
         let mut words = Self::zeros(width, values.len());
-        let (bits, (groups, rest)) = (width.bits(), values.as_chunks());
-        pack(bits, groups, &mut words.bytes);
-        if !rest.is_empty() {
-            let mut last = [0; GROUP];
-            last[..rest.len()].copy_from_slice(rest);
-            pack(bits, &[last], &mut words.bytes[groups.len() * bits..]);
-        }
+        pack_all(width, values, &mut words.bytes);
         words
     }
 
@@ -169,6 +163,25 @@ impl Words {
         for (index, (sum, words)) in tiles.enumerate() {
             carry = add_tile(sum, words, top_bits(width, index * TILE_LIMBS), subtracts, carry);
         }
+    }
+}
+
+/// Appends the bytes of [`Words::from_signed`], without making the vector.
+pub fn append_packed(width: Width, values: &[i64], bytes: &mut Vec<u8>) {
+    let (start, len) = (bytes.len(), width.bytes(values.len()));
+    bytes.resize(start + len + SPARE_BYTES, 0);
+    pack_all(width, values, &mut bytes[start..]);
+    bytes.truncate(start + len);
+}
+
+/// `bytes` must have room for the words and the spare bytes.
+fn pack_all(width: Width, values: &[i64], bytes: &mut [u8]) {
+    let (bits, (groups, rest)) = (width.bits(), values.as_chunks());
+    pack(bits, groups, bytes);
+    if !rest.is_empty() {
+        let mut last = [0; GROUP];
+        last[..rest.len()].copy_from_slice(rest);
+        pack(bits, &[last], &mut bytes[groups.len() * bits..]);
     }
 }
 

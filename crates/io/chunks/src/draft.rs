@@ -60,6 +60,11 @@ impl Draft {
         self.chunking
     }
 
+    /// Whether it has a base whose chunks it may share.
+    pub fn may_share(&self) -> bool {
+        self.origin.is_some()
+    }
+
     /// The chunks that are still to come, in order.
     pub fn missing(&self) -> Vec<usize> {
         let chunks = self.chunks.lock();

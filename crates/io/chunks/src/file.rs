@@ -99,11 +99,23 @@ impl ChunkFile {
 
     /// Fails unless the bytes have this hash.
     pub fn read_chunk(&self, chunking: Chunking, chunk: usize, hash: &ChunkHash) -> Result<Vec<u8>> {
-        let bytes = self.read_unchecked(chunking, chunk)?;
-        if chunking.hash(chunk, &bytes)? != *hash {
+        let mut bytes = vec![0; chunking.len_of(chunk)];
+        self.read_chunk_into(chunking, chunk, hash, &mut bytes).map(|()| bytes)
+    }
+
+    /// The same, into a buffer of the chunk's length.
+    pub fn read_chunk_into(
+        &self,
+        chunking: Chunking,
+        chunk: usize,
+        hash: &ChunkHash,
+        bytes: &mut [u8],
+    ) -> Result<()> {
+        self.file.read_at(chunking.bytes_of(chunk).start, bytes)?;
+        if chunking.hash(chunk, bytes)? != *hash {
             return Err(Error::DamagedChunk { path: self.path.clone(), chunk });
         }
-        Ok(bytes)
+        Ok(())
     }
 
     pub fn read_unchecked(&self, chunking: Chunking, chunk: usize) -> Result<Vec<u8>> {

@@ -46,6 +46,11 @@ impl Object {
         self.file_with(chunk)?.read_chunk(self.chunking(), chunk, &self.manifest.chunks()[chunk])
     }
 
+    /// The same, into a buffer of the chunk's length.
+    pub fn read_chunk(&self, chunk: usize, bytes: &mut [u8]) -> Result<()> {
+        self.file_with(chunk)?.read_chunk_into(self.chunking(), chunk, &self.manifest.chunks()[chunk], bytes)
+    }
+
     /// The checked bytes in this range, or up to the object's end, in pieces of at most one chunk.
     pub fn pieces(&self, bytes: Range<u64>) -> impl Iterator<Item = Result<Vec<u8>>> {
         let (size, end) = (self.chunking().chunk_bytes(), bytes.end.min(self.chunking().object_bytes()));

@@ -28,7 +28,7 @@ const FOR_OPERATORS: [Route; 4] = [
     (Method::POST, route::ARCHIVE),
     (Method::POST, route::BACKUP),
 ];
-const FOR_NODES: [Route; 24] = [
+const FOR_NODES: [Route; 25] = [
     (Method::GET, peer_route::ADDRESSES),
     (Method::GET, peer_route::SHARES),
     (Method::PUT, peer_route::SHARES),
@@ -39,6 +39,7 @@ const FOR_NODES: [Route; 24] = [
     (Method::GET, peer_route::FILE),
     (Method::POST, peer_route::FILE),
     (Method::PUT, peer_route::FILE),
+    (Method::PUT, peer_route::HEAD_START),
     (Method::GET, peer_route::BATCH),
     (Method::POST, peer_route::BATCH),
     (Method::GET, peer_route::COPY),

@@ -1,4 +1,4 @@
-//! Starts a study. Its first model goes to the disk as it arrives, and is checked there.
+//! Starts a study. Its first model goes to the disk and on to another replica as it arrives, and is checked on the disk.
 
 use std::fmt::Display;
 use std::io;
@@ -19,7 +19,7 @@ use super::operator::MAX_OPERATION_BYTES;
 use super::{cluster, same_model};
 use crate::peers::chunk_transfer::Pieces;
 use crate::peers::gossip::Gossip;
-use crate::store::files::{Files, NewFile, Unusable};
+use crate::store::files::{Files, HeadStart, NewFile, Unusable};
 
 pub async fn start(
     State(gossip): State<Arc<Gossip>>,
@@ -31,11 +31,12 @@ pub async fn start(
     let by = call.acting_operator_or_lead().await?;
     let ((charter, settings, bytes), pieces) =
         heartbeats.during(call.read_new_study(body, MAX_OPERATION_BYTES)).await?;
-    let model = heartbeats.during(take_first_model(&call, &files, &charter.body, bytes, pieces)).await;
+    let model =
+        heartbeats.during(take_first_model(&call, &gossip, &files, &charter.body, bytes, pieces)).await;
     let (_, authorship) =
         call.order(Act::StartStudy { charter: charter.body.digest(), settings: settings.clone() }).await?;
     call.insist_on(charter.body.may_be_given_by(&by), Refusal::Forbidden).await?;
-    let model = model?;
+    let (model, head_start) = model?;
     let (tensors, mut file) = (charter.body.tensors.clone(), model.as_model());
     let check = move || {
         let header = file.header().map_err(unusable)?;
@@ -55,6 +56,7 @@ pub async fn start(
         check_further_run(&call, &charter.body)?;
         heartbeats.during(same_model::check_first(&call, &files, &charter.body, model.as_model())).await?;
     }
+    heartbeats.during(head_start.end()).await;
     let (label, content) = heartbeats.during(model.keep(charter.body.digest(), 1)).await?;
     let storing_nodes =
         heartbeats.during(cluster::keep_model(&call, &gossip, &files, label, content)).await?;
@@ -80,15 +82,18 @@ fn check_further_run(call: &Call, charter: &Charter) -> Reply<()> {
 /// Writes the model to a file that is erased unless it is kept.
 async fn take_first_model(
     call: &Call,
+    gossip: &Arc<Gossip>,
     files: &Files,
     charter: &Charter,
     len: u64,
     pieces: Pieces,
-) -> Reply<NewFile> {
+) -> Reply<(NewFile, HeadStart)> {
     let trouble = match check_model_size(len) {
         Ok(()) if files.has_room_for(len).await => {
-            let error = match files.create_from(charter.first_model, len, pieces).await {
-                Ok(file) => return Ok(file),
+            let file = files.new_file_like_newest(len).await?;
+            let head_start = HeadStart::begin(&call.log, gossip, charter.first_model, &file);
+            let error = match file.fill_from(charter.first_model, pieces).await {
+                Ok(()) => return Ok((file, head_start)),
                 Err(error) => error,
             };
             return Err(match call.bad_model_body(&error).await {

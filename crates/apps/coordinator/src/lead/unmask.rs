@@ -125,7 +125,7 @@ impl Unmasker {
         attempts.done.clone_from(&values);
         let (format, leader) = (sum.format.clone(), self.log.boot_id.node);
         blocking(move || {
-            let optimizer = last.shares.unmasking.settings.optimizer;
+            let optimizer = base.step.optimizer();
             let fixed_bytes = last.shares.unmasking.charter.tensors.fixed_bytes;
             let (approved, recipe, figures) = judge(&format, last, &values, &base)?;
             let slices = Slices::At(values.into_iter().map(|it| (it.part, it.node)).collect());
@@ -136,6 +136,7 @@ impl Unmasker {
                 leader,
                 nonce,
                 base: base.version,
+                state: base.state_hash,
                 unchanged_bytes,
                 optimizer,
                 recipe,
@@ -243,5 +244,5 @@ fn judge(
     let recipe = base.step.recipe(&approved.rounding, errors);
     let copies = shares.unmasking.charter.copies(base.step.averaged().layout());
     let recipe = base.step.with_agreed(recipe, &copies, &figures, &mut base.parent().model)?;
-    Ok((approved, recipe, figures))
+    Ok((approved, base.step.with_narrow_means(recipe, &figures), figures))
 }

@@ -16,7 +16,7 @@
 
 use std::io;
 
-use bytes::{Buf, BufMut, Bytes, BytesMut};
+use bytes::{Buf, BufMut, Bytes};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
@@ -183,14 +183,21 @@ impl Reader {
         if self.unread.len() >= len {
             return Ok(self.unread.split_to(len));
         }
-        let mut bytes = BytesMut::with_capacity(len);
+        let mut bytes = Vec::new();
+        self.take_into(len, &mut bytes).await.map(|()| bytes.into())
+    }
+
+    /// The same, in place of what `bytes` holds.
+    pub async fn take_into(&mut self, len: usize, bytes: &mut Vec<u8>) -> io::Result<()> {
+        bytes.clear();
+        bytes.reserve_exact(len);
         while bytes.len() < len {
             if self.has_ended().await? {
                 return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "its bytes end early"));
             }
             bytes.put(self.unread.split_to(self.unread.len().min(len - bytes.len())));
         }
-        Ok(bytes.freeze())
+        Ok(())
     }
 }
 

@@ -11,7 +11,7 @@ use wardround_net::reqwest::{Body, Method};
 use wardround_net::{StallTimer, with_watched_body};
 
 use super::transfer::decode;
-use super::{FileLabel, Peer, Peers, Wanted, route, time_to_push};
+use super::{Arriving, FileLabel, Peer, Peers, Wanted, route, time_to_push};
 use crate::peers::chunk_transfer::{self, ChunkSet, Pieces, Received, Shipment, Source};
 
 impl Peers {
@@ -46,6 +46,12 @@ impl Peer {
     ) -> io::Result<BootId> {
         chunk_transfer::push(|chunks| self.ship(route::FILE, &label, source, chunks, on_progress.clone()))
             .await
+    }
+
+    /// Sends the first bytes of a file, and returns once the peer holds them. It has no limit on its time.
+    pub async fn give_head_start(&self, id: Digest, len: u64, pieces: Pieces) -> io::Result<()> {
+        let request = self.request(Method::PUT, route::HEAD_START).query(&Arriving { id, len });
+        decode(self.send(&self.http, request.body(Body::wrap_stream(pieces))).await?).await
     }
 
     async fn ship(

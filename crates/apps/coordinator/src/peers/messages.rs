@@ -27,6 +27,7 @@ pub mod route {
     pub const ROTATION: &str = "/peer/rotation";
     pub const FILES: &str = "/peer/files";
     pub const FILE: &str = "/peer/file";
+    pub const HEAD_START: &str = "/peer/head_start";
     pub const SHARES: &str = "/peer/shares";
     pub const BATCH: &str = "/peer/batch";
     pub const COPY: &str = "/peer/copy";
@@ -42,6 +43,13 @@ pub mod route {
 #[derive(Serialize, Deserialize)]
 pub struct Wanted {
     pub id: Digest,
+}
+
+/// Names a file that is still arriving at the sender.
+#[derive(Serialize, Deserialize)]
+pub struct Arriving {
+    pub id: Digest,
+    pub len: u64,
 }
 
 /// The model files that one node has on its disk.

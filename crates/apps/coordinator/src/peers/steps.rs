@@ -75,8 +75,11 @@ pub struct Order {
     /// It is the same when an order is sent again.
     pub nonce: u64,
     pub base: Version,
+    /// The optimizer's state that was saved with it.
+    pub state: Option<Digest>,
     /// About how many of its bytes the new version will have too.
     pub unchanged_bytes: u64,
+    /// With this version's learning rate.
     pub optimizer: Optimizer,
     pub recipe: Arc<Recipe>,
     pub slices: Slices,
@@ -108,9 +111,8 @@ impl Peer {
     pub async fn slices(&self, wanted: &WantedSlices) -> io::Result<BoxStream<'static, io::Result<Slice>>> {
         let next = async |mut frames: Frames| {
             let Some(contents) = frames.value().await? else { return Ok(None) };
-            let step = frames.next().await?.ok_or(io::ErrorKind::UnexpectedEof)?;
-            let state = frames.next().await?.ok_or(io::ErrorKind::UnexpectedEof)?;
-            Ok(Some((Slice { contents, step, state }, frames)))
+            let bytes = frames.next().await?.ok_or(io::ErrorKind::UnexpectedEof)?;
+            Ok(Some((Slice { contents, bytes }, frames)))
         };
         Ok(stream::try_unfold(self.frames(route::SLICES, wanted).await?, next).boxed())
     }
@@ -128,9 +130,9 @@ impl Peer {
     }
 }
 
-/// The three frames of a slice.
+/// The two frames of a slice.
 pub fn frames_of(slice: Slice) -> Pieces {
-    stream::iter([Ok(codec::encode(&slice.contents).into()), Ok(slice.step), Ok(slice.state)]).boxed()
+    stream::iter([Ok(codec::encode(&slice.contents).into()), Ok(slice.bytes)]).boxed()
 }
 
 /// The body of an answer with these frames. They are made on the present runtime, and not on the threads that carry the

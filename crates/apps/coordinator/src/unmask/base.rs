@@ -4,10 +4,11 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use wardround_model::{Header, Parent, ServerStep, StepError};
+use wardround_identity::Digest;
+use wardround_model::{Header, Optimizer, Parent, ServerStep, StepError};
 use wardround_plan::Tensors;
 use wardround_planted::{Bug, is_planted};
-use wardround_protocol::{RoundId, Version};
+use wardround_protocol::{Charter, RoundId, Version};
 
 use super::{RangeUnmasker, Setback};
 use crate::store::files::ModelFile;
@@ -15,9 +16,10 @@ use crate::store::files::ModelFile;
 /// The version that the sites trained on and its optimizer's state, open on this node's disk.
 pub struct Base {
     pub version: Version,
+    pub state_hash: Option<Digest>,
     pub step: ServerStep,
-    model: ModelFile,
-    state: Option<ModelFile>,
+    pub(super) model: ModelFile,
+    pub(super) state: Option<ModelFile>,
 }
 
 /// The base's weights. A reader that has failed is dropped.
@@ -40,9 +42,21 @@ impl RangeUnmasker {
         if is_planted(Bug::StaleBase) {
             version.hash = charter.first_model;
         }
-        let (model, header) = self.files.model(version.hash).await?;
         // A scoring round steps no tensor, so it has no use for the optimizer's state.
-        let state = match state.filter(|_| !is_scoring) {
+        self.open_base(&charter, version, state.filter(|_| !is_scoring), optimizer, is_scoring).await
+    }
+
+    /// The same for a round that may have ended.
+    pub(super) async fn open_base(
+        &self,
+        charter: &Charter,
+        version: Version,
+        state_hash: Option<Digest>,
+        optimizer: Optimizer,
+        is_scoring: bool,
+    ) -> Result<Arc<Base>, Setback> {
+        let (model, header) = self.files.model(version.hash).await?;
+        let state = match state_hash {
             Some(hash) => Some(self.files.reader(hash).await?),
             None => None,
         };
@@ -50,7 +64,7 @@ impl RangeUnmasker {
         let header = if is_scoring { header.only(|_| false) } else { charter.tensors.stepped_header(header) };
         let step = ServerStep::new(optimizer, header, state.as_ref().map(ModelFile::len))?
             .after_version(version.number);
-        Ok(Arc::new(Base { version, step, model, state }))
+        Ok(Arc::new(Base { version, state_hash, step, model, state }))
     }
 }
 

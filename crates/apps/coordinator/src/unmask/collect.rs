@@ -3,50 +3,44 @@
 //! Each part comes from the replica that checked it. If that one fails, stops working or is late, the rest comes from the
 //! leader, which then checks the part itself. Every node makes the same slices, so none is fetched twice.
 
-use std::io;
 use std::sync::Arc;
 
 use futures::future::{pending, try_join_all};
-use futures::{StreamExt, TryStreamExt};
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep, sleep_until};
 use tracing::debug;
 use wardround_ledger::NodeId;
-use wardround_model::{Contents, Slice};
-use wardround_net::blocking;
+use wardround_model::Slice;
 use wardround_protocol::Stage;
 
 use super::Setback;
 use super::parts::Parts;
-use super::scratch::{Blob, Scratch};
+use super::receiver::Receiver;
 use super::share_out::LATE;
 use crate::peers::{Order, Part, Slices, WantedSlices};
 
-/// Is given each slice as it comes: the first strip of its part and its index there, its contents, its step and its state.
-pub type Take<'a> = &'a (dyn Fn((usize, usize), Contents, [Blob; 2]) -> Result<(), Setback> + Sync);
+/// How many slices of one part are completed at once.
+const SLICES_AT_ONCE: usize = 4;
 
 struct Collector<'a> {
     parts: &'a Arc<Parts>,
     order: &'a Order,
-    take: Take<'a>,
-    scratch: Arc<Scratch>,
+    receiver: &'a Receiver,
     began: Instant,
     /// It follows from the first part that has come from another node, so it allows for the step's size and the links' speed.
     deadline: SetOnce<Instant>,
 }
 
-pub async fn collect(parts: &Arc<Parts>, order: &Order, take: Take<'_>) -> Result<(), Setback> {
+pub async fn collect(parts: &Arc<Parts>, order: &Order, receiver: &Receiver) -> Result<(), Setback> {
     match &order.slices {
-        Slices::Enclosed(slices) => slices.iter().cloned().enumerate().try_for_each(|(index, slice)| {
-            take(
-                (0, index),
-                slice.contents,
-                [slice.step, slice.state].map(|bytes| Blob::InMemory { bytes, _room: None }),
-            )
-        }),
+        Slices::Enclosed(slices) => {
+            hand_over(stream::iter(slices.clone()).map(Ok).boxed(), receiver, 0, &mut 0).await
+        }
         Slices::At(sources) => {
-            let (scratch, began, deadline) = (parts.node.room.scratch(), Instant::now(), SetOnce::new());
-            let collector = Collector { parts, order, take, scratch, began, deadline };
+            let collector =
+                Collector { parts, order, receiver, began: Instant::now(), deadline: SetOnce::new() };
             try_join_all(sources.iter().map(|(part, node)| collector.part(part, *node))).await.map(drop)
         }
     }
@@ -89,7 +83,7 @@ impl Collector<'_> {
     async fn take(&self, part: &Part, source: NodeId, slices: &mut usize) -> Result<(), Setback> {
         let node = &self.parts.node;
         let wanted = WantedSlices { part: part.clone(), recipe: self.order.recipe.clone(), skipped: *slices };
-        let mut coming = match node.gossip.peers.get(source) {
+        let coming = match node.gossip.peers.get(source) {
             Some(peer) => peer.slices(&wanted).await?.err_into().boxed(),
             None => tokio::select! {
                 biased;
@@ -97,12 +91,22 @@ impl Collector<'_> {
                 () = node.log.past(part.round, Stage::Unmask) => return Err(Setback::Trouble("the round is over".into())),
             },
         };
-        while let Some(Slice { contents, step, state }) = coming.try_next().await? {
-            let scratch = self.scratch.clone();
-            let blobs = blocking(move || io::Result::Ok([scratch.put(step)?, scratch.put(state)?])).await?;
-            (self.take)((part.strips.start, *slices), contents, blobs)?;
-            *slices += 1;
-        }
-        Ok(())
+        hand_over(coming, self.receiver, part.strips.start, slices).await
     }
+}
+
+/// Gives the receiver the slices of the part that begins with this strip, and counts them. It may be dropped at any time.
+async fn hand_over(
+    coming: BoxStream<'static, Result<Slice, Setback>>,
+    receiver: &Receiver,
+    strip: usize,
+    slices: &mut usize,
+) -> Result<(), Setback> {
+    let completing = coming.map(|slice| async { receiver.complete(slice?).await });
+    let mut completed = completing.buffered(SLICES_AT_ONCE).boxed();
+    while let Some(slice) = completed.try_next().await? {
+        receiver.add((strip, *slices), slice)?;
+        *slices += 1;
+    }
+    Ok(())
 }

@@ -4,28 +4,25 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use futures::channel::mpsc;
 use futures::future::{BoxFuture, OptionFuture, Shared, pending};
-use futures::{FutureExt, StreamExt, stream};
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::task::AbortHandle;
 use tracing::debug;
 use wardround_identity::Digest;
 use wardround_ledger::Candidate;
-use wardround_model::{Assembled, Assembly, Span};
+use wardround_model::{Assembled, Span};
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{RoundId, Stage};
 
 use super::Setback;
 use super::collect::collect;
 use super::parts::Parts;
+use super::receiver::Receiver;
 use super::scratch::Blob;
 use crate::peers::Order;
 use crate::peers::chunk_transfer::chunking;
-use crate::store::files::{Fill, NewFile};
-
-/// How many chunks one thread makes and writes at a time.
-const CHUNKS_PER_SPAN: usize = 8;
+use crate::store::files::{CHUNKS_PER_FILL, Fill, NewFile};
 
 pub struct Maker {
     pub parts: Arc<Parts>,
@@ -88,36 +85,26 @@ async fn until_given_up(parts: &Parts, order: &Order) {
 
 async fn make(parts: &Arc<Parts>, order: &Order) -> Result<Candidate, Setback> {
     let (node, RoundId { study, number }) = (&parts.node, order.round);
+    let charter = node.log.ledger().studies().get(study).map(|it| it.charter.body.clone());
+    let charter = charter.ok_or_else(|| io::Error::other("the study has not started here"))?;
     // The base comes first. It may have the very hash of the new version, which nobody fetches while that is being made.
-    let (files, (base, header)) = (&node.files, node.files.model(order.base.hash).await?);
+    let base = node.open_base(&charter, order.base, order.state, order.optimizer, false).await?;
+    let (files, len) = (&node.files, base.parent().model.len() as u64);
     let _making = files.making(study, order.base.number.saturating_add(1)).await;
-    let tensors = node.log.ledger().studies().get(study).map(|it| it.charter.body.tensors.clone());
-    let tensors = tensors.ok_or_else(|| io::Error::other("the study has not started here"))?;
-    let (header, len) = (Arc::new(tensors.stepped_header(header)), base.len() as u64);
-    let (chunking, state_len) =
-        (chunking(len).map_err(io::Error::from)?, order.optimizer.state_len(header.layout()));
-    let size = CHUNKS_PER_SPAN * chunking.chunk_bytes() as usize;
-    let (assembly, fixed) =
-        Assembly::new(&order.optimizer, (*header).clone(), &order.recipe, base.len(), size);
+    let chunking = chunking(len).map_err(io::Error::from)?;
+    let state_len = order.optimizer.state_len(base.step.header().layout());
+    let size = CHUNKS_PER_FILL * chunking.chunk_bytes() as usize;
     // Sharing chunks with the base keeps its whole file on the disk, so it must save enough.
     let like = (chunking.bytes_beyond(order.unchanged_bytes) < len).then_some(order.base.hash);
     if let Some(base) = like {
-        files.let_others_share(base, tensors.fixed_bytes).await;
+        files.let_others_share(base, charter.tensors.fixed_bytes).await;
     }
 
-    let [(to_model, model), (to_state, state)] = [(); 2].map(|()| mpsc::unbounded::<Span<Arc<Blob>>>());
+    let (receiver, [model, state]) = Receiver::new(base.clone(), order.recipe.clone(), size, &node.room);
     let collecting = async move {
-        let assembly = Mutex::new(assembly);
-        let take = |place, contents, [step, state]: [Blob; 2]| {
-            let ready = assembly.lock().add(place, contents, step.into(), state.into())?;
-            ready.model.into_iter().for_each(|span| _ = to_model.unbounded_send(span));
-            ready.state.into_iter().for_each(|span| _ = to_state.unbounded_send(span));
-            Ok(())
-        };
-        collect(parts, order, &take).await?;
+        collect(parts, order, &receiver).await?;
         debug!("the step of round {number} is here");
-        drop((to_model, to_state));
-        let Assembled { step, zeroed_variances } = assembly.into_inner().finish()?;
+        let Assembled { step, zeroed_variances } = receiver.finish()?;
         let step = step.map(|spans| files.make_step(order.round, spans.into_iter().map(copy).collect()));
         Ok::<_, Setback>((OptionFuture::from(step).await.transpose()?, zeroed_variances))
     };
@@ -129,10 +116,12 @@ async fn make(parts: &Arc<Parts>, order: &Order) -> Result<Candidate, Setback> {
         Ok(file.keep(study, number).await?.0.hash)
     };
     let apply = move |span: Span<Arc<Blob>>| {
-        let (header, mut base) = (header.clone(), base.clone());
-        Fill::new(span.range.clone(), move || span.applied_to(&header, &mut base))
+        let base = base.clone();
+        Fill::new(span.range.clone(), move |bytes| {
+            span.apply(base.step.header(), &mut base.parent().model, bytes)
+        })
     };
-    let model = store(len, like, stream::iter(fixed).chain(model).map(apply).boxed());
+    let model = store(len, like, model.map(apply).boxed());
     let state = (state_len > 0).then(|| store(state_len as u64, None, state.map(copy).boxed()));
     let state = OptionFuture::from(state).map(Option::transpose);
     let ((compact_step, zeroed_variances), model, optimizer_state) =
@@ -141,5 +130,5 @@ async fn make(parts: &Arc<Parts>, order: &Order) -> Result<Candidate, Setback> {
 }
 
 fn copy(span: Span<Arc<Blob>>) -> Fill {
-    Fill::new(span.range.clone(), || span.bytes())
+    Fill::new(span.range.clone(), |bytes| span.copy(bytes))
 }

@@ -13,6 +13,7 @@ mod gather;
 mod make;
 mod part;
 mod parts;
+mod receiver;
 mod scratch;
 mod share_out;
 mod twice;

@@ -221,7 +221,7 @@ impl CheckedPart {
     ) -> BoxStream<'static, Result<Slice, StepError>> {
         self.for_each_slice(skipped, SLICES_AT_ONCE, move |part, mean, strips| {
             let slice = part.base.step.take(&recipe, mean, strips, &mut part.base.parent())?;
-            Ok(Slice { step: part.tap.pass(SumPlace::Step, slice.step), ..slice })
+            Ok(Slice { bytes: part.tap.pass(SumPlace::Step, slice.bytes), ..slice })
         })
     }
 

@@ -3,7 +3,7 @@
 //! Slices follow the rows of the sum, in which tensors are grouped by the width of their words. The files have another order.
 //! So each file is cut into *spans*, and a span is handed out as soon as its last slice has come.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::ops::Range;
 
@@ -15,7 +15,9 @@ use crate::{Header, Optimizer, ReadRange, Stored};
 /// Knows what each span still lacks. `S` is where the bytes of a slice are kept.
 pub struct Assembly<S> {
     header: Header,
-    ties: Vec<(usize, usize)>,
+    /// Each tied tensor's source, with its copy.
+    ties: BTreeSet<(usize, usize)>,
+    copies: BTreeSet<usize>,
     state_layout: StateLayout,
     model: Spans<S>,
     state: Spans<S>,
@@ -60,6 +62,9 @@ struct Spans<S> {
     each: Vec<(usize, Vec<Placed<S>>)>,
 }
 
+/// A compact step mostly stays in memory, and long spans get huge pages there.
+const SPANS_PER_STEP_SPAN: usize = 4;
+
 impl<S: Stored + Clone> Assembly<S> {
     /// `header` is the parent's, in the view of its averaged tensors. The files are cut into spans of `size` bytes. It also
     /// returns those spans of the model that no step changes.
@@ -76,7 +81,8 @@ impl<S: Stored + Clone> Assembly<S> {
         let fixed = (0..model.each.len()).filter(|&span| model.each[span].0 == 0);
         let fixed = fixed.map(|span| Span { range: model.range_of(span), pieces: Vec::new() }).collect();
         let assembly = Self {
-            ties: layout.ties().collect(),
+            ties: layout.ties().map(|(copy, source)| (source, copy)).collect(),
+            copies: layout.ties().map(|(copy, _)| copy).collect(),
             state_layout: StateLayout::new(optimizer, layout),
             model,
             state: Spans::new(size, state_len, Some(0..state_len)),
@@ -98,14 +104,14 @@ impl<S: Stored + Clone> Assembly<S> {
     ) -> Result<Ready<S>, StepError> {
         let (mut ready, mut in_step, mut in_state) =
             (Ready { model: Vec::new(), state: Vec::new() }, 0..0, 0..0);
-        for Run { tensor, elements, step_len } in &contents.runs {
-            let len = self.header.layout().tensors().get(*tensor).map_or(0, |it| it.elements());
-            let is_copy = self.ties.iter().any(|(copy, _)| copy == tensor);
-            if elements.is_empty() || elements.end > len || is_copy != (*step_len == 0) {
+        for Run { tensor, elements, len: step_len } in &contents.runs {
+            let known = self.header.layout().tensors().get(*tensor).ok_or(StepError::Misfit)?;
+            let is_copy = self.copies.contains(tensor);
+            if elements.is_empty() || elements.end > known.elements() || is_copy != (*step_len == 0) {
                 return Err(StepError::Misfit);
             }
             in_step = in_step.end..in_step.end + *step_len as usize;
-            let copies = self.ties.iter().filter(|(_, source)| source == tensor).map(|(copy, _)| copy);
+            let copies = self.ties.range((*tensor, 0)..(tensor + 1, 0)).map(|(_, copy)| copy);
             for &tensor in copies.chain((!is_copy).then_some(tensor)) {
                 let in_file = self.header.bytes_of(tensor, elements.clone());
                 self.model.add(
@@ -138,7 +144,8 @@ impl<S: Stored + Clone> Assembly<S> {
         }
         let slices = Vec::from_iter(self.step.unwrap_or_default().into_values());
         let (len, mut step) = (slices.iter().map(|slice| slice.size() as usize).sum(), Vec::new());
-        let (mut spans, mut in_file) = (Spans::new(self.model.size, len, Some(0..len)), 0..0);
+        let (mut spans, mut in_file) =
+            (Spans::new(SPANS_PER_STEP_SPAN * self.model.size, len, Some(0..len)), 0..0);
         for slice in slices {
             in_file = in_file.end..in_file.end + slice.size() as usize;
             spans.add(Placed { in_file: in_file.clone(), slice, in_slice: 0..in_file.len() }, &mut step)?;
@@ -149,9 +156,15 @@ impl<S: Stored + Clone> Assembly<S> {
 }
 
 impl<S: Stored> Span<S> {
-    /// The bytes of a span of the model.
-    pub fn applied_to(self, header: &Header, parent: &mut impl ReadRange) -> Result<Vec<u8>, StepError> {
-        let (mut bytes, mut piece) = (read(parent, self.range.clone())?, Vec::new());
+    /// Fills `bytes`, which must be as long, with a span of the model.
+    pub fn apply(
+        self,
+        header: &Header,
+        parent: &mut impl ReadRange,
+        bytes: &mut [u8],
+    ) -> Result<(), StepError> {
+        parent.read_into(self.range.start, bytes).map_err(|_| StepError::Unreadable)?;
+        let mut piece = Vec::new();
         for placed in &self.pieces {
             let (in_piece, in_span) = placed.overlap(&self.range);
             piece.resize(placed.in_slice.len(), 0);
@@ -170,17 +183,16 @@ impl<S: Stored> Span<S> {
                 bytes[in_span].copy_from_slice(values.get(in_piece).ok_or(StepError::Misfit)?);
             }
         }
-        Ok(bytes)
+        Ok(())
     }
 
-    /// The bytes of a span of the optimizer's state, or of the compact step.
-    pub fn bytes(self) -> Result<Vec<u8>, StepError> {
-        let mut bytes = vec![0; self.range.len()];
+    /// The same for a span of the optimizer's state, or of the compact step.
+    pub fn copy(self, bytes: &mut [u8]) -> Result<(), StepError> {
         for placed in &self.pieces {
             let (in_piece, in_span) = placed.overlap(&self.range);
             placed.read(in_piece.start, &mut bytes[in_span])?;
         }
-        Ok(bytes)
+        Ok(())
     }
 }
 

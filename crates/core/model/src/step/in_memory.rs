@@ -6,7 +6,7 @@ use bytes::Bytes;
 use wardround_encoding::Mean;
 use wardround_plan::Tensors;
 
-use super::{Assembled, Assembly, Figures, Parent, Recipe, ServerStep, Slice, Span, StepError};
+use super::{Assembled, Assembly, Figures, Parent, Recipe, ServerStep, Slice, Span, StepError, Stepped};
 use crate::compact::PIECE;
 use crate::{Model, Optimizer, Update};
 
@@ -75,16 +75,20 @@ impl Stepper<'_> {
     ) -> Result<Next, StepError> {
         let (header, len, mut state) = (self.base.header(), self.base.bytes().len(), Vec::new());
         let (mut assembly, mut model) = Assembly::new(&self.optimizer, header.clone(), recipe, len, size);
+        let server = self.server_step()?;
         for (index, slice) in slices.into_iter().enumerate() {
-            let ready = assembly.add((0, index), slice.contents, slice.step, slice.state)?;
+            let mut moments = Vec::new();
+            let Stepped { contents, step } =
+                server.complete(recipe, slice, &mut self.parent(), &mut moments)?;
+            let ready = assembly.add((0, index), contents, step, moments.into())?;
             model.extend(ready.model);
             state.extend(ready.state);
         }
         let Assembled { step, zeroed_variances } = assembly.finish()?;
         Ok(Next {
-            model: join(model, |span| span.applied_to(header, &mut self.parent().model))?,
-            state: Some(join(state, Span::bytes)?).filter(|state| !state.is_empty()),
-            compact_step: step.map(|spans| join(spans, Span::bytes)).transpose()?,
+            model: join(model, |span, bytes| span.apply(header, &mut self.parent().model, bytes))?,
+            state: Some(join(state, Span::copy)?).filter(|state| !state.is_empty()),
+            compact_step: step.map(|spans| join(spans, Span::copy)).transpose()?,
             zeroed_variances,
         })
     }
@@ -126,9 +130,13 @@ impl fmt::Debug for Next {
 }
 
 fn join(
-    mut spans: Vec<Span<Bytes>>,
-    bytes: impl Fn(Span<Bytes>) -> Result<Vec<u8>, StepError>,
+    spans: Vec<Span<Bytes>>,
+    fill: impl Fn(Span<Bytes>, &mut [u8]) -> Result<(), StepError>,
 ) -> Result<Vec<u8>, StepError> {
-    spans.sort_by_key(|span| span.range.start);
-    Ok(spans.into_iter().map(bytes).collect::<Result<Vec<_>, _>>()?.concat())
+    let mut file = vec![0; spans.iter().map(|span| span.range.len()).sum()];
+    for span in spans {
+        let bytes = &mut file[span.range.clone()];
+        fill(span, bytes)?;
+    }
+    Ok(file)
 }

@@ -3,7 +3,8 @@
 //! It goes over the mean twice, in [strips](Mean) that any number of machines can share, and holds nothing whole.
 //!
 //! 1. [`ServerStep::measure`] gives the [`Figures`] by which the sum is judged. The verdict leads to a [`Recipe`].
-//! 2. [`ServerStep::take`] gives a [`Slice`] of the compact step and of the new state.
+//! 2. [`ServerStep::take`] gives a [`Slice`] for one replica, which [completes](ServerStep::complete) it. Between them they
+//!    make those strips' pieces of the compact step and of the new state.
 //! 3. An [`Assembly`] turns the slices into the new files, a span at a time.
 //!
 //! Each piece depends only on its own inputs, through operations that IEEE 754 rounds exactly. So the files have the same
@@ -12,6 +13,8 @@
 mod assembly;
 mod in_memory;
 mod places;
+mod sent_mean;
+mod taking;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -25,9 +28,9 @@ use wardround_proofs::Stopped;
 pub use self::assembly::{Assembled, Assembly, Ready, Span};
 pub use self::in_memory::{Next, Stepper};
 use self::places::Places;
-use crate::compact::{Form, forms, write_rounded, write_whole};
+use crate::compact::{Form, PIECE, forms};
 use crate::copies::CopyError;
-use crate::moments::{Spread, StateLayout, store};
+use crate::moments::{Moments, Spread, StateLayout};
 use crate::statistics::Floor;
 use crate::unbiased::Seed;
 use crate::{Copies, Header, Layout, Optimizer, ReadRange, Tensor, is_pooled};
@@ -62,18 +65,26 @@ pub struct Figures {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Recipe {
     tensors: Vec<(Form, Option<Floor>)>,
-    /// Whether the step is meant for sites to download.
     is_compact: bool,
-    /// The new bytes of the tensors on which all sites agree, by their indices among the averaged ones.
+    /// The new bytes of the tensors on which all sites agree, by their indices.
     agreed: BTreeMap<usize, Bytes>,
+    /// For each tensor, the magnitude below which its mean may travel as float32. Without one it travels exactly.
+    narrow_below: Vec<f64>,
 }
 
-/// What some strips add to the next version: their pieces of the compact step, and their part of the new state.
+/// What a replica needs of some strips to make the next version.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Slice {
     pub contents: Contents,
+    /// Their pieces of the compact step. If the optimizer has a state, it is their mean instead, from which the replica
+    /// makes both the step and the new state. That is far shorter than those two.
+    pub bytes: Bytes,
+}
+
+/// A slice's pieces of the compact step.
+pub struct Stepped {
+    pub contents: Contents,
     pub step: Bytes,
-    pub state: Bytes,
 }
 
 /// Says what lies where in a slice's bytes.
@@ -83,12 +94,12 @@ pub struct Contents {
     zeroed_variances: u64,
 }
 
-/// Consecutive elements of one tensor, with the length of their piece of the step.
+/// Consecutive elements of one tensor, with the length of their bytes.
 #[derive(Clone, Serialize, Deserialize)]
 struct Run {
     tensor: usize,
     elements: Range<usize>,
-    step_len: u32,
+    len: u32,
 }
 
 #[derive(Debug, PartialEq, thiserror::Error)]
@@ -111,6 +122,9 @@ pub enum StepError {
     Misfit,
 }
 
+/// The most error that a mean in float32 may add to a step, as a share of that by which the step is rounded anyway.
+const NARROWING_SHARE: f64 = 1.0 / 64.0;
+
 impl ServerStep {
     /// `header` is the parent's, with its averaged and pooled tensors. `state_len` is the length of its state, if it has one.
     pub fn new(optimizer: Optimizer, header: Header, state_len: Option<usize>) -> Result<Self, StepError> {
@@ -132,6 +146,10 @@ impl ServerStep {
         Self { seed: Seed::after_version(number), ..self }
     }
 
+    pub fn optimizer(&self) -> Optimizer {
+        self.optimizer
+    }
+
     pub fn header(&self) -> &Header {
         &self.header
     }
@@ -147,17 +165,22 @@ impl ServerStep {
         strips: Range<usize>,
         parent: &mut Parent<R>,
     ) -> Result<Figures, StepError> {
-        let (mut spreads, has_state) = (Vec::new(), !matches!(self.optimizer, Optimizer::FedAvg { .. }));
-        let mut copies = Vec::new();
+        let (mut spreads, mut copies, mut change) = (Vec::new(), Vec::new(), Vec::new());
+        let mut moments = Moments::default();
         let sizes = for_each_run(mean, strips, |array, first, mean| {
             let Some(tensor) = self.places.tensor_of(array) else {
                 copies.extend(mean);
                 return Ok(());
             };
-            if has_state && self.header.layout().tensors()[tensor].is_trained() {
-                let mut moments = self.moments(tensor, first..first + mean.len(), parent)?;
-                self.optimizer.advance(&mut mean.to_vec(), &mut moments);
-                spreads.push((array, self.optimizer.spread(mean, &moments)));
+            if self.optimizer.has_state() && self.header.layout().tensors()[tensor].is_trained() {
+                let of_piece = |(first, mean): (usize, &[f64])| {
+                    self.read_moments(tensor, first..first + mean.len(), parent, &mut moments)?;
+                    mean.clone_into(&mut change);
+                    self.optimizer.advance(&mut change, &mut moments.values);
+                    Ok(self.optimizer.spread(mean, &moments.values))
+                };
+                let pieces = (first..).step_by(PIECE).zip(mean.chunks(PIECE));
+                spreads.push((array, pieces.map(of_piece).sum::<Result<Spread, StepError>>()?));
             }
             Ok(())
         })?;
@@ -172,7 +195,8 @@ impl ServerStep {
         let (forms, is_compact) = forms(self.header.layout(), errors.as_deref());
         let floors =
             self.header.layout().tensors().iter().zip(rounding).map(|(it, most)| Floor::of(it, most));
-        Recipe { tensors: forms.into_iter().zip(floors).collect(), is_compact, agreed: BTreeMap::new() }
+        let tensors = forms.into_iter().zip(floors).collect();
+        Recipe { tensors, is_compact, agreed: BTreeMap::new(), narrow_below: Vec::new() }
     }
 
     /// The same recipe, but each tensor on whose `copies` all sites agree gets those very bytes.
@@ -183,86 +207,56 @@ impl ServerStep {
         figures: &Figures,
         model: &mut R,
     ) -> Result<Recipe, StepError> {
-        recipe.agreed = copies.agreed(&figures.copies, &self.averaged, model)?;
-        for tensor in recipe.agreed.keys().filter_map(|&array| self.places.tensor_of(array)) {
+        for (array, bytes) in copies.agreed(&figures.copies, &self.averaged, model)? {
+            let Some(tensor) = self.places.tensor_of(array) else { continue };
             if let (form @ Form::Rounded { .. }, _) = &mut recipe.tensors[tensor] {
                 *form = Form::Whole;
             }
+            recipe.agreed.insert(tensor, bytes);
         }
         Ok(recipe)
     }
 
-    pub fn take<R: ReadRange>(
-        &self,
-        recipe: &Recipe,
-        mean: &dyn Mean,
-        strips: Range<usize>,
-        parent: &mut Parent<R>,
-    ) -> Result<Slice, StepError> {
-        let (mut contents, mut step, mut state, mut change) = (Contents::default(), vec![], vec![], vec![]);
-        for_each_run(mean, strips, |array, first, mean| {
-            let Some(index) = self.places.tensor_of(array) else { return Ok(()) };
-            let (tensor, elements) = (&self.header.layout().tensors()[index], first..first + mean.len());
-            let &(form, floor) = recipe.tensors.get(index).ok_or(StepError::Misfit)?;
-            let not_finite = || StepError::NotFinite { name: tensor.name.clone() };
-            let (mut moments, start) = (self.moments(index, elements.clone(), parent)?, step.len());
-            mean.clone_into(&mut change);
-            if tensor.is_trained() {
-                self.optimizer.advance(&mut change, &mut moments);
+    /// The same recipe, but a mean travels as float32 wherever the `figures` show that this hardly moves its step.
+    pub fn with_narrow_means(&self, mut recipe: Recipe, figures: &Figures) -> Recipe {
+        if !self.optimizer.has_state() {
+            return recipe;
+        }
+        let sensitivities = figures.sensitivities(self.averaged.layout().tensors().len());
+        let limit = |((form, _), sensitivity): (&(Form, _), f64)| match form {
+            Form::Rounded { error } => {
+                NARROWING_SHARE * error / (sensitivity * f64::from(f32::EPSILON) / 2.0)
             }
-            store(tensor, &moments, &mut state);
-            if !wardround_encoding::peak(&change).is_finite() {
-                return Err(not_finite());
-            }
-            match form {
-                Form::Rounded { error } => {
-                    let seed = tensor.dtype.is_half().then_some(self.seed);
-                    write_rounded(index, first, &mut change, error, seed, &mut step);
-                }
-                Form::Whole => {
-                    let old = read(&mut parent.model, self.header.bytes_of(index, elements.clone()))?;
-                    if let Some(floor) = floor {
-                        contents.zeroed_variances +=
-                            floor.hold(&tensor.dtype.values(&old), mean, &mut change);
-                    }
-                    let mut new = vec![0; old.len()];
-                    match recipe.agreed.get(&array) {
-                        Some(all) => new.copy_from_slice(
-                            all.get(first * tensor.dtype.size()..elements.end * tensor.dtype.size())
-                                .ok_or(StepError::Misfit)?,
-                        ),
-                        None if is_pooled(&tensor.name) => new = tensor.dtype.bytes_of(mean),
-                        None => {
-                            tensor.dtype.round_without_bias(&old, &mut change, first, self.seed);
-                            tensor.dtype.add(&old, &change, &mut new);
-                        }
-                    }
-                    if !tensor.dtype.all_finite(&new) {
-                        return Err(not_finite());
-                    }
-                    write_whole(index, elements.clone(), &old, &new, &mut step);
-                }
-                Form::Tied => {}
-            }
-            contents.runs.push(Run { tensor: index, elements, step_len: (step.len() - start) as u32 });
-            Ok(())
-        })?;
-        step.shrink_to_fit();
-        state.shrink_to_fit();
-        Ok(Slice { contents, step: step.into(), state: state.into() })
+            Form::Whole | Form::Tied => 0.0,
+        };
+        recipe.narrow_below =
+            recipe.tensors.iter().zip(self.places.with_zeros(&sensitivities)).map(limit).collect();
+        recipe
     }
 
-    fn moments<R: ReadRange>(
+    fn read_moments<R: ReadRange>(
         &self,
         tensor: usize,
         elements: Range<usize>,
         parent: &mut Parent<R>,
-    ) -> Result<Vec<f64>, StepError> {
-        if is_pooled(&self.header.layout().tensors()[tensor].name) {
-            return Ok(Vec::new());
+        moments: &mut Moments,
+    ) -> Result<(), StepError> {
+        let bytes = self.old_state.bytes_of(tensor, elements.clone());
+        match &mut parent.state {
+            _ if bytes.is_empty() => moments.values.clear(),
+            Some(state) => {
+                moments.read(state, bytes, self.old_state.dtype(tensor)).map_err(|_| StepError::Unreadable)?
+            }
+            None => moments.values = self.optimizer.at_rest(elements.len()),
         }
-        let Some(state) = &mut parent.state else { return Ok(self.optimizer.at_rest(elements.len())) };
-        Ok(self.old_state.dtype(tensor).values(&read(state, self.old_state.bytes_of(tensor, elements))?))
+        Ok(())
+    }
+}
+
+impl Recipe {
+    /// Whether the step is meant for sites to download.
+    pub fn is_compact(&self) -> bool {
+        self.is_compact
     }
 }
 

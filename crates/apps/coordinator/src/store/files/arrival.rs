@@ -60,9 +60,10 @@ impl Files {
             .lock()
             .arrivals
             .retain(|&known, arrival| known != hash || arrival.manifest.chunking() == manifest.chunking());
+        let files = self.clone();
         let begin = move |store: &ChunkStore| match Arrival::of_stored(store, hash) {
             Some(arrival) => Ok(Some(arrival)),
-            None => Arrival::of_new(store, manifest).map(Some),
+            None => Arrival::of_new(store, manifest, files.head_start_on(hash)).map(Some),
         };
         Ok(self.arrival(hash, begin).await?.expect("it has begun"))
     }
@@ -156,8 +157,11 @@ impl Arrival {
         self.missing.lock().iter().copied().collect()
     }
 
-    fn of_new(store: &ChunkStore, manifest: Manifest) -> Result<Self, Error> {
-        let draft = store.draft_of(&manifest)?;
+    fn of_new(store: &ChunkStore, manifest: Manifest, head_start: Option<Draft>) -> Result<Self, Error> {
+        let draft = match head_start.filter(|it| it.chunking() == manifest.chunking()) {
+            Some(mut draft) => draft.expect(&manifest).map(|()| draft)?,
+            None => store.draft_of(&manifest)?,
+        };
         let missing = Mutex::new(draft.missing().into_iter().collect());
         Ok(Self { manifest, missing, target: Some(Target::New(draft.into())).into() })
     }

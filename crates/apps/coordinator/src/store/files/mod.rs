@@ -6,12 +6,14 @@
 mod arrival;
 mod cache;
 mod fetch;
+mod head_start;
+mod headers;
 mod model_file;
 mod new_file;
 mod reading;
 mod steps;
 #[cfg(test)]
-mod tests;
+pub mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
@@ -22,10 +24,10 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::Instant;
 use tracing::warn;
-use wardround_chunks::{ChunkStore, Error, Object};
+use wardround_chunks::{ChunkStore, Draft, Error, Object};
 use wardround_disk::{Disk, Fault};
 use wardround_identity::Digest;
 use wardround_ledger::Cursors;
@@ -36,8 +38,10 @@ use self::arrival::Arrival;
 use self::cache::ChunkCache;
 use self::fetch::FindNewest;
 pub use self::fetch::Newest;
+pub use self::head_start::HeadStart;
+use self::headers::Headers;
 pub use self::model_file::{ModelFile, Unusable};
-pub use self::new_file::{Fill, NewFile};
+pub use self::new_file::{CHUNKS_PER_FILL, Fill, NewFile};
 pub use self::reading::Content;
 use self::steps::Step;
 use crate::peers::chunk_transfer::Pieces;
@@ -68,6 +72,7 @@ struct Shared {
     budget: Budget,
     index: Mutex<Index>,
     cache: Mutex<ChunkCache>,
+    headers: Headers,
     restoring: Semaphore,
     /// A lock for each file and kind of work. With it, 300 sites that ask at once cause one read, and a file is never
     /// removed while it is being written.
@@ -93,6 +98,8 @@ struct Index {
     /// The files that were read last, with the newest at the end. A slow reader holds none open by itself.
     open: VecDeque<Arc<Object>>,
     arrivals: BTreeMap<Digest, Arc<Arrival>>,
+    /// The files on which this node has a [`HeadStart`]. Dropping the sender ends the wait for a transfer.
+    head_starts: BTreeMap<Digest, (Draft, oneshot::Sender<()>)>,
     steps: BTreeMap<Digest, Step>,
     /// Files that the log may yet name.
     promised: BTreeSet<FileLabel>,
@@ -116,7 +123,7 @@ impl Files {
         let store = ChunkStore::open(disk.clone())?;
         let index = Mutex::new(Index { on_disk: store.objects().into_iter().collect(), ..Index::default() });
         let new_files = new_file::next_number(&store).into();
-        let (turns, failure, changes) = Default::default();
+        let (turns, failure, changes, headers) = Default::default();
         let (cache, restoring) = (Mutex::default(), Semaphore::new(PARALLEL_RESTORES));
         Ok(Self(Arc::new(Shared {
             disk,
@@ -127,6 +134,7 @@ impl Files {
             budget,
             index,
             cache,
+            headers,
             restoring,
             turns,
             new_files,

@@ -4,7 +4,6 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use wardround_chunks::{Chunking, Error};
 use wardround_identity::Digest;
 use wardround_model::{Header, ModelError, ReadRange};
@@ -16,10 +15,13 @@ use super::Files;
 #[derive(Clone)]
 pub struct ModelFile {
     chunking: Chunking,
-    read_chunk: Arc<dyn Fn(usize) -> Result<Vec<u8>, Error> + Send + Sync>,
-    /// The chunk that was read last, which may hold many small tensors.
-    last: Option<(usize, Bytes)>,
+    read_chunk: Arc<ReadChunk>,
+    /// The chunk of which a part was read last. It may hold many small tensors.
+    last: Option<(usize, Arc<Vec<u8>>)>,
 }
+
+/// Fills a buffer with the chunk of this number, and checks it.
+type ReadChunk = dyn Fn(usize, &mut [u8]) -> Result<(), Error> + Send + Sync;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Unusable {
@@ -34,8 +36,8 @@ impl Files {
     /// restores it.
     pub async fn reader(&self, hash: Digest) -> io::Result<ModelFile> {
         let (object, files) = (self.open_or_restore(hash).await?, self.clone());
-        Ok(ModelFile::new(object.chunking(), move |chunk| {
-            let read = object.chunk(chunk).map_err(io::Error::from);
+        Ok(ModelFile::new(object.chunking(), move |chunk, bytes| {
+            let read = object.read_chunk(chunk, bytes).map_err(io::Error::from);
             read.inspect_err(|error| files.strike(hash, error)).map_err(Error::Source)
         }))
     }
@@ -43,8 +45,8 @@ impl Files {
     /// Like [`Self::reader`], with the model's header.
     pub async fn model(&self, hash: Digest) -> io::Result<(ModelFile, Header)> {
         let open = async || {
-            let mut file = self.reader(hash).await?;
-            io::Result::Ok(blocking(move || file.header().map(|header| (file, header))).await)
+            let (mut file, files) = (self.reader(hash).await?, self.clone());
+            io::Result::Ok(blocking(move || files.0.headers.of(&mut file).map(|header| (file, header))).await)
         };
         match open().await? {
             Err(Unusable::Unreadable(_)) => open().await?.map_err(io::Error::other),
@@ -70,9 +72,20 @@ impl ModelFile {
 
     pub(super) fn new(
         chunking: Chunking,
-        read: impl Fn(usize) -> Result<Vec<u8>, Error> + Send + Sync + 'static,
+        read: impl Fn(usize, &mut [u8]) -> Result<(), Error> + Send + Sync + 'static,
     ) -> Self {
         Self { chunking, read_chunk: Arc::new(read), last: None }
+    }
+
+    fn chunk(&mut self, number: usize) -> Result<&[u8], Error> {
+        let (known, mut chunk) = self.last.take().unzip();
+        if known != Some(number) {
+            let mut bytes = chunk.and_then(Arc::into_inner).unwrap_or_default();
+            bytes.resize(self.chunking.len_of(number), 0);
+            (self.read_chunk)(number, &mut bytes)?;
+            chunk = Some(bytes.into());
+        }
+        Ok(&self.last.insert((number, chunk.unwrap_or_default())).1)
     }
 }
 
@@ -80,16 +93,25 @@ impl ReadRange for ModelFile {
     type Error = Unusable;
 
     fn read(&mut self, range: Range<usize>) -> Result<Vec<u8>, Unusable> {
-        let mut bytes = Vec::with_capacity(range.len());
-        while bytes.len() < range.len() {
-            let (at, size) = (range.start + bytes.len(), self.chunking.chunk_bytes() as usize);
-            let chunk = match self.last.take() {
-                Some((number, chunk)) if number == at / size => chunk,
-                _ => (self.read_chunk)(at / size)?.into(),
-            };
-            bytes.extend_from_slice(&chunk[at % size..size.min(at % size + range.end - at)]);
-            self.last = Some((at / size, chunk));
+        let mut bytes = vec![0; range.len()];
+        self.read_into(range.start, &mut bytes).map(|()| bytes)
+    }
+
+    fn read_into(&mut self, mut at: usize, mut buffer: &mut [u8]) -> Result<(), Unusable> {
+        while !buffer.is_empty() {
+            let number = at / self.chunking.chunk_bytes() as usize;
+            let whole = self.chunking.range_of(number);
+            if !whole.contains(&at) {
+                return Err(Error::Missing(number).into());
+            }
+            let (part, rest) = buffer.split_at_mut(buffer.len().min(whole.end - at));
+            if part.len() == whole.len() && self.last.as_ref().is_none_or(|(last, _)| *last != number) {
+                (self.read_chunk)(number, part)?;
+            } else {
+                part.copy_from_slice(&self.chunk(number)?[at - whole.start..][..part.len()]);
+            }
+            (at, buffer) = (at + part.len(), rest);
         }
-        Ok(bytes)
+        Ok(())
     }
 }

@@ -1,5 +1,7 @@
 //! A file that is made on this node a chunk at a time, and whose hash may be known only at its end.
 
+use std::collections::BTreeMap;
+use std::future::ready;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -8,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::watch;
 use tracing::warn;
 use wardround_chunks::{ChunkStore, Chunking, Draft, Error, check_room};
 use wardround_identity::Digest;
@@ -16,21 +19,29 @@ use wardround_net::blocking;
 
 use super::{Content, Files, ModelFile, mismatch};
 use crate::peers::FileLabel;
-use crate::peers::chunk_transfer::{self, CHUNKS_IN_FLIGHT, ChunkSet, Pieces, Reader};
+use crate::peers::chunk_transfer::{self, ChunkSet, Pieces, Reader};
+use crate::resources::buffers::{Buffer, Buffers};
 
 /// If it is dropped, it is soon erased.
 pub struct NewFile {
     files: Files,
     /// It is taken when the file is finished.
     draft: Option<Arc<Draft>>,
+    /// How many of its first chunks a stream has filled.
+    arrived: watch::Sender<usize>,
 }
 
 /// Some whole chunks of a new file, with the work that makes their bytes. That may block.
 pub struct Fill {
     pub(super) range: Range<usize>,
-    pub(super) bytes: Box<dyn FnOnce() -> io::Result<Vec<u8>> + Send>,
+    work: Box<FillBuffer>,
 }
 
+/// Overwrites all of a buffer.
+type FillBuffer = dyn FnOnce(&mut [u8]) -> Result<(), StepError> + Send;
+
+/// How many chunks one thread makes and writes at a time.
+pub const CHUNKS_PER_FILL: usize = 8;
 const PREFIX: &str = "new-";
 /// How many threads make and write one file.
 pub(super) const FILLS_AT_ONCE: usize = 8;
@@ -40,6 +51,13 @@ pub(super) fn next_number(store: &ChunkStore) -> u64 {
     let numbers =
         store.drafts().into_iter().filter_map(|name| name.strip_prefix(PREFIX)?.parse::<u32>().ok());
     numbers.max().map_or(0, |last| u64::from(last) + 1)
+}
+
+/// A file's chunks, in runs of as many as a fill has.
+pub(super) fn runs_of(chunking: Chunking) -> impl Iterator<Item = Range<usize>> + use<> {
+    (0..chunking.chunks())
+        .step_by(CHUNKS_PER_FILL)
+        .map(move |first| first..chunking.chunks().min(first + CHUNKS_PER_FILL))
 }
 
 impl Files {
@@ -52,7 +70,7 @@ impl Files {
         let chunking = chunk_transfer::chunking(len)?;
         let name = format!("{PREFIX}{}", self.0.new_files.fetch_add(1, Relaxed));
         let draft = self.change(move |store| store.draft(&name, chunking, like(store, chunking))).await?;
-        Ok(NewFile { files: self.clone(), draft: Some(draft.into()) })
+        Ok(NewFile { files: self.clone(), draft: Some(draft.into()), arrived: watch::Sender::new(0) })
     }
 
     /// Sees to it that new files can share the first `bytes` of this one.
@@ -84,37 +102,37 @@ impl Files {
         fills: BoxStream<'static, Fill>,
     ) -> io::Result<NewFile> {
         let file = self.create(len, move |_, _| like).await?;
-        let filling = fills.map(|fill| file.fill(fill));
+        let buffers = Buffers::default();
+        let filling = fills.map(|fill| file.fill(fill, buffers.take()));
         filling.buffer_unordered(FILLS_AT_ONCE).boxed().try_collect::<()>().await?;
         Ok(file)
     }
 
-    /// A new file with all the bytes from a stream, which shares chunks with the newest file of its length.
-    /// It fails unless they have this hash.
+    /// A new file with all the bytes from a stream. It fails unless they have this hash.
     pub async fn create_from(&self, hash: Digest, len: u64, pieces: Pieces) -> io::Result<NewFile> {
-        let file = self.create(len, ChunkStore::newest_like).await?;
-        let chunking = file.chunking();
-        let chunks = stream::try_unfold((Reader::new(pieces), 0), move |(mut rest, chunk)| async move {
-            if chunk < chunking.chunks() {
-                Ok(Some(((chunk, rest.take(chunking.len_of(chunk)).await?), (rest, chunk + 1))))
-            } else if rest.has_ended().await? {
-                Ok(None)
-            } else {
-                Err(mismatch())
-            }
-        });
-        let putting = chunks.map_ok(|(chunk, bytes)| file.put(chunk, bytes));
-        putting.try_buffered(CHUNKS_IN_FLIGHT).boxed().try_collect::<()>().await?;
-        if file.hash().await? == hash { Ok(file) } else { Err(mismatch()) }
+        let file = self.new_file_like_newest(len).await?;
+        file.fill_from(hash, pieces).await.map(|()| file)
+    }
+
+    /// An empty file, which will share chunks with the newest file of its length.
+    pub async fn new_file_like_newest(&self, len: u64) -> io::Result<NewFile> {
+        self.create(len, ChunkStore::newest_like).await
     }
 }
 
 impl Fill {
     pub fn new(
         range: Range<usize>,
-        bytes: impl FnOnce() -> Result<Vec<u8>, StepError> + Send + 'static,
+        work: impl FnOnce(&mut [u8]) -> Result<(), StepError> + Send + 'static,
     ) -> Self {
-        Self { range, bytes: Box::new(|| bytes().map_err(io::Error::other)) }
+        Self { range, work: Box::new(work) }
+    }
+
+    /// Makes the bytes in new memory.
+    pub(super) fn into_bytes(self) -> io::Result<Bytes> {
+        let mut bytes = vec![0; self.range.len()];
+        (self.work)(&mut bytes).map_err(io::Error::other)?;
+        Ok(bytes.into())
     }
 }
 
@@ -134,6 +152,53 @@ impl NewFile {
             .await
     }
 
+    /// Takes all its bytes from a stream. It fails unless they have this hash.
+    pub async fn fill_from(&self, hash: Digest, pieces: Pieces) -> io::Result<()> {
+        let mut rest = Reader::new(pieces);
+        self.fill_while_they_come(&mut rest).await?;
+        if *self.arrived.borrow() < self.chunking().chunks() {
+            return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "its bytes end early"));
+        }
+        if rest.has_ended().await? && self.hash().await? == hash { Ok(()) } else { Err(mismatch()) }
+    }
+
+    /// Takes its bytes from a stream, which may end after any [run](runs_of) of chunks.
+    pub(super) async fn fill_while_they_come(&self, rest: &mut Reader) -> io::Result<()> {
+        let (chunking, buffers) = (self.chunking(), &Buffers::default());
+        let runs = stream::try_unfold((rest, runs_of(chunking)), move |(rest, mut runs)| async move {
+            let Some(run) = runs.next() else { return Ok(None) };
+            let len = run.clone().map(|chunk| chunking.len_of(chunk)).sum();
+            if len > 0 && rest.has_ended().await? {
+                return Ok(None);
+            }
+            let mut buffer = buffers.take();
+            rest.take_into(len, &mut buffer.bytes).await?;
+            io::Result::Ok(Some(((run, buffer), (rest, runs))))
+        });
+        let write = |(run, buffer): (Range<usize>, Buffer)| async move {
+            self.write(run.start, move || Ok(buffer)).await.map(|()| run)
+        };
+        let (mut written, mut arrived) = (BTreeMap::new(), 0);
+        let note = |run: Range<usize>| {
+            written.insert(run.start, run.end);
+            while let Some(end) = written.remove(&arrived) {
+                arrived = end;
+            }
+            self.arrived.send_replace(arrived);
+            ready(Ok(()))
+        };
+        runs.map_ok(write).try_buffer_unordered(FILLS_AT_ONCE).boxed().try_for_each(note).await
+    }
+
+    pub(super) fn arrived(&self) -> watch::Receiver<usize> {
+        self.arrived.subscribe()
+    }
+
+    /// It is `None` while a chunk is still being written.
+    pub(super) fn into_draft(mut self) -> Option<Draft> {
+        self.draft.take().and_then(Arc::into_inner)
+    }
+
     pub(super) fn missing(&self) -> ChunkSet {
         self.draft().missing().into_iter().collect()
     }
@@ -143,13 +208,29 @@ impl NewFile {
         Ok(Content::Unfinished(self.draft().manifest()?.into(), self.draft()))
     }
 
-    async fn fill(&self, fill: Fill) -> io::Result<()> {
-        let (files, draft, chunking) = (self.files.clone(), self.draft(), self.chunking());
+    async fn fill(&self, fill: Fill, mut buffer: Buffer) -> io::Result<()> {
+        let first = fill.range.start / self.chunking().chunk_bytes() as usize;
+        let make = move || {
+            buffer.bytes.resize(fill.range.len(), 0);
+            (fill.work)(&mut buffer.bytes).map(|()| buffer)
+        };
+        self.write(first, make).await
+    }
+
+    /// Writes the chunks that `make` gives, from the `first` on.
+    async fn write(
+        &self,
+        first: usize,
+        make: impl FnOnce() -> Result<Buffer, StepError> + Send + 'static,
+    ) -> io::Result<()> {
+        let (files, draft) = (self.files.clone(), self.draft());
         let write = move |_: &ChunkStore| {
-            let first = fill.range.start / chunking.chunk_bytes() as usize;
-            let bytes = (fill.bytes)().map_err(Error::Source)?;
-            check_room(&files.0.disk, chunking.object_bytes())?;
-            draft.put_run(first, &bytes)
+            let buffer = make().map_err(|error| Error::Source(io::Error::other(error)))?;
+            check_room(&files.0.disk, draft.chunking().object_bytes())?;
+            match buffer.as_ref() {
+                [] => draft.put(first, &[]),
+                bytes => draft.put_run(first, bytes),
+            }
         };
         self.files.change(write).await
     }
@@ -163,7 +244,9 @@ impl NewFile {
     /// Reads the file as a model. Drop that before the file is kept.
     pub fn as_model(&self) -> ModelFile {
         let draft = self.draft();
-        ModelFile::new(self.chunking(), move |chunk| draft.chunk(chunk))
+        ModelFile::new(self.chunking(), move |chunk, bytes| {
+            draft.chunk(chunk).map(|it| bytes.copy_from_slice(&it))
+        })
     }
 
     /// Returns once the file is durable. It stays until the round is over, and then if the log names it.
@@ -188,7 +271,7 @@ impl NewFile {
         finishing.await
     }
 
-    fn draft(&self) -> Arc<Draft> {
+    pub(super) fn draft(&self) -> Arc<Draft> {
         self.draft.clone().expect("only `finish` takes it")
     }
 }

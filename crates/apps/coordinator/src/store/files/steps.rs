@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 use wardround_chunks::Manifest;
@@ -29,8 +29,8 @@ pub(super) struct Step {
     _room: Option<Claim>,
 }
 
-/// A step stays for the whole of the next round, so a longer one would take too much of the memory for uploads.
-const MOST_IN_MEMORY: usize = 192 << 20;
+/// A step stays for the whole of the next round, so it may take only so many tenths of the memory for uploads.
+const MOST_TENTHS: usize = 3;
 
 struct ToDraft<'a> {
     files: &'a Files,
@@ -41,9 +41,10 @@ impl Files {
     /// Keeps a step until its round is over, and then for as long as the log names it. The `fills` are in order.
     pub async fn make_step(&self, round: RoundId, fills: Vec<Fill>) -> io::Result<Digest> {
         let len = fills.iter().map(|fill| fill.range.len()).sum();
-        let room = (len <= MOST_IN_MEMORY).then(|| self.0.budget.try_claim(Account::Uploads, len)).flatten();
+        let most = self.0.budget.limit(Account::Uploads) / 10 * MOST_TENTHS;
+        let room = (len <= most).then(|| self.0.budget.try_claim(Account::Uploads, len)).flatten();
         let content = if room.is_some() || chunk_transfer::is_small(chunk_transfer::chunking(len as u64)?) {
-            let making = stream::iter(fills).map(|fill| blocking(fill.bytes).map_ok(Bytes::from));
+            let making = stream::iter(fills).map(|fill| blocking(|| fill.into_bytes()));
             let spans: Vec<Bytes> = making.buffered(FILLS_AT_ONCE).boxed().try_collect().await?;
             Content::of_spans(spans).await?
         } else {

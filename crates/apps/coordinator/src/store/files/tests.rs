@@ -1,10 +1,12 @@
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, stream};
 use tempfile::TempDir;
 use wardround_identity::{NodeAddress, Root, Terms};
+use wardround_model::{DType, Model, Tensor};
 
 use super::*;
+use crate::peers::chunk_transfer;
 
-fn files_of_a_lone_node() -> (Files, TempDir) {
+pub fn files_of_a_lone_node() -> (Files, TempDir) {
     let alone = NodeAddress { id: 1, url: "https://node-1".into(), voter: true };
     let kit = Root::generate(vec![alone]).node_kit(1, &Terms::default());
     let folder = tempfile::tempdir().unwrap();
@@ -53,7 +55,10 @@ async fn a_reader_that_stands_still_keeps_no_removed_file_open() {
 async fn a_reader_that_stands_still_keeps_no_old_step_and_is_then_broken_off() {
     let (files, _folder) = files_of_a_lone_node();
     let round = RoundId { study: Digest::of(b"a study"), number: 1 };
-    let fill = Fill { range: 0..4 << 20, bytes: Box::new(|| Ok(vec![7; 4 << 20])) };
+    let fill = Fill::new(0..4 << 20, |bytes| {
+        bytes.fill(7);
+        Ok(())
+    });
     let hash = files.make_step(round, vec![fill]).await.unwrap();
     let (_, mut pieces) = files.stream_step(hash, 0).await.unwrap();
     pieces.next().await.unwrap().unwrap();
@@ -85,4 +90,47 @@ async fn a_reader_whose_chunks_were_pushed_out_gets_the_rest_from_the_disk() {
     }
     assert!(read == bytes[5..] && files.has(hash));
     assert_eq!(cached(), chunks - 1, "the study's next reader finds them in the cache again");
+}
+
+/// The chunks of a file of 20 that a node still lacks after a head start with this body, and a wait.
+async fn lacking_after(body: impl Fn(&[u8]) -> Vec<io::Result<Bytes>>, wait_s: u64) -> Vec<usize> {
+    let (files, _folder) = files_of_a_lone_node();
+    let bytes = Vec::from_iter((0..5u32 << 18).flat_map(u32::to_le_bytes));
+    let content = Content::of_spans(vec![bytes.clone().into()]).await.unwrap();
+    let label = FileLabel::of_round(Digest::of(&bytes), Digest::of(b"a study"), 1);
+    _ = files.take_head_start(label.hash, content.len(), stream::iter(body(&bytes)).boxed()).await;
+    assert!(!files.has(label.hash));
+    tokio::time::sleep(std::time::Duration::from_secs(wait_s)).await;
+
+    let opening = stream::iter([Ok(chunk_transfer::opening(&content).await)]).boxed();
+    let lacking = files.receive(label, opening).await.unwrap();
+    assert!(files.receive(label, chunk_transfer::ship(&content, &lacking)).await.unwrap().is_empty());
+    assert!(files.is_sound(label.hash).await);
+    lacking.iter().collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transfer_keeps_only_the_right_chunks_of_a_head_start_that_ended_properly_and_not_long_ago() {
+    let start = |bytes: &[u8]| Ok(Bytes::copy_from_slice(&bytes[..16 << 18]));
+    assert_eq!(lacking_after(|bytes| vec![start(bytes)], 1).await, [16, 17, 18, 19]);
+    let spoiled = |bytes: &[u8]| vec![start(&[&bytes[..3 << 18], &[0xff], &bytes[(3 << 18) + 1..]].concat())];
+    assert_eq!(lacking_after(spoiled, 1).await, [3, 16, 17, 18, 19]);
+    assert_eq!(lacking_after(|bytes| vec![start(bytes), Err(mismatch())], 1).await.len(), 20);
+    assert_eq!(lacking_after(|bytes| vec![start(bytes)], 60).await.len(), 20);
+}
+
+#[tokio::test]
+async fn versions_share_a_long_header_and_another_of_the_same_length_is_its_own() {
+    let (files, _folder) = files_of_a_lone_node();
+    let header_of = async |last: &str, value: u8| {
+        let names = (0..2000).map(|index| format!("tensor {index}")).chain([last.into()]);
+        let model = Model::from_tensors(names.map(|it| (Tensor::new(it, [1], DType::U8), [value]))).unwrap();
+        files.write(Content::of_spans(vec![model.bytes().clone()]).await.unwrap()).await.unwrap();
+        let (_, header) = files.model(Digest::of(model.bytes())).await.unwrap();
+        assert_eq!(header.layout(), model.layout());
+        header
+    };
+    let (first, other, second) = (header_of("x", 1).await, header_of("y", 1).await, header_of("x", 2).await);
+    assert!(std::ptr::eq(first.layout().tensors(), second.layout().tensors()));
+    assert_ne!(first.layout(), other.layout());
 }
