@@ -43,6 +43,7 @@ def main() -> None:
         write_study(folder, int(options.bytes) // TENSOR_BYTES)
         subprocess.run(["sync"], check=True)
         time.sleep(3)
+        disk = write_and_sync(folder)
         sign = run("study sign study.toml --root root --out charter.json")
         start = run("study start study.toml --charter charter.json --kit operator")
         began = time.monotonic()
@@ -54,7 +55,22 @@ def main() -> None:
         get = run("model get --out got.safetensors --kit operator")
         if not filecmp.cmp(folder / "first.safetensors", folder / "got.safetensors", shallow=False):
             raise SystemExit("the fetched model differs")
-    print(f"sign {sign:.2f} s; start {start:.2f} s; the third copy {third:.2f} s later; get {get:.2f} s")
+    print(
+        f"sign {sign:.2f} s; start {start:.2f} s; the third copy {third:.2f} s later; get {get:.2f} s",
+        end="; ",
+    )
+    print(f"one plain copy with its sync {disk:.2f} s")
+
+
+def write_and_sync(folder: Path) -> float:
+    """The seconds that this machine needs for one durable copy of the model."""
+    began = time.monotonic()
+    subprocess.run(
+        ["dd", "if=first.safetensors", "of=copy", "bs=2M", "conv=fsync", "status=none"],
+        cwd=folder,
+        check=True,
+    )
+    return time.monotonic() - began
 
 
 def free_ports() -> list[int]:

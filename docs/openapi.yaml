@@ -672,7 +672,7 @@ paths:
       requestBody: {description: "A `WantedSum`.", content: {application/octet-stream: {}}}
       responses:
         "200":
-          description: A `PartialSum`, which is still masked.
+          description: The words of a sum, which is still masked, and then the set of the batches in it.
           content: {application/octet-stream: {}}
         "403": {$ref: "#/components/responses/Refused"}
         "404": {$ref: "#/components/responses/Missing"}

@@ -13,8 +13,8 @@ use crate::backup::Snapshot;
 use crate::peers::chunk_transfer::{ChunkSet, Received};
 use crate::peers::vitals::Condition;
 use crate::peers::{
-    Arriving, Copied, CopyLabel, FileLabel, FileList, Made, Order, Part, PartialSum, RangeOutcome, Report,
-    SumHead, SumLabel, Wanted, WantedBytes, WantedChunks, WantedRow, WantedSlices, WantedSum,
+    Arriving, Copied, CopyLabel, FileLabel, FileList, Made, Order, Part, RangeOutcome, Report, SumHead,
+    SumLabel, Wanted, WantedBytes, WantedChunks, WantedRow, WantedSlices, WantedSum,
 };
 
 const CRATES: &[&str] = &[
@@ -141,7 +141,6 @@ fn peer_messages() -> Samples {
         .binary::<ChunkSet>("ChunkSet")
         .binary::<Received<BootId>>("answer to a shipment")
         .binary::<WantedSum>("WantedSum")
-        .binary::<PartialSum>("PartialSum")
         .json::<Wanted>("Wanted")
         .json::<Arriving>("Arriving")
         .json::<WantedBytes>("WantedBytes")

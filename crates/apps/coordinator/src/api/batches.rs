@@ -1,11 +1,13 @@
 //! Answers other replicas' calls about uploads and batches.
 
+use std::io;
 use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::State;
+use axum::response::Response;
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::{TryStreamExt, stream};
 use wardround_chunks::Error;
 use wardround_identity::codec;
 use wardround_ledger::BootId;
@@ -14,6 +16,7 @@ use wardround_planted::{Bug, is_planted};
 use wardround_protocol::RoundId;
 
 use super::call::Call;
+use super::download::respond;
 use super::failure::{Failure, Reply};
 use super::peer::{discard, promise};
 use crate::intake::Intake;
@@ -36,7 +39,7 @@ pub async fn read(State(intake): State<Arc<Intake>>, call: Call) -> Reply<Bytes>
     intake.read_batch(id, start..end).await.ok_or(Failure::Missing)
 }
 
-pub async fn add_up(State(intake): State<Arc<Intake>>, call: Call, body: Body) -> Reply<Vec<u8>> {
+pub async fn add_up(State(intake): State<Arc<Intake>>, call: Call, body: Body) -> Reply<Response> {
     call.replica().await?;
     let body = read_body(body, MAX_QUESTION_BYTES, Pace::default()).await.map_err(Failure::unavailable)?;
     let wanted: WantedSum = codec::decode(&body).map_err(Failure::unavailable)?;
@@ -47,7 +50,12 @@ pub async fn add_up(State(intake): State<Arc<Intake>>, call: Call, body: Body) -
     {
         return Err(Failure::Missing);
     }
-    Ok(codec::encode(&intake.partial_sum(&format, &wanted).await.ok_or(Failure::Missing)?))
+    let sum = intake.partial_sum(&format, &wanted).await.ok_or(Failure::Missing)?;
+    let pieces = [sum.words, codec::encode(&sum.batches).into()];
+    Ok(respond(
+        (pieces[0].len() + pieces[1].len()) as u64,
+        Body::from_stream(stream::iter(pieces.map(io::Result::Ok))),
+    ))
 }
 
 pub async fn send_copy(State(intake): State<Arc<Intake>>, call: Call) -> Reply<Body> {

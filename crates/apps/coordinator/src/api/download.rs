@@ -97,6 +97,6 @@ pub fn while_in_good_standing(log: Arc<Log>, reader: Membership, body: Body) -> 
     }))
 }
 
-fn respond(len: u64, body: Body) -> Response {
+pub(super) fn respond(len: u64, body: Body) -> Response {
     ([(CONTENT_LENGTH, len)], [(CONTENT_TYPE, "application/octet-stream")], body).into_response()
 }

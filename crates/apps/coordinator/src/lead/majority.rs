@@ -9,7 +9,7 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tracing::debug;
-use wardround_ledger::{BootId, Candidate, NodeId};
+use wardround_ledger::{BootId, Candidate, Failure, NodeId};
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::ClusterConfig;
 
@@ -29,7 +29,12 @@ pub struct Making<'a> {
 
 impl Making<'_> {
     pub async fn here(&self) -> Result<Candidate, Setback> {
-        self.maker.make(self.opened.order.clone()).await
+        let make = || self.maker.make(self.opened.order.clone());
+        match make().await {
+            // A step that is not finite may come from a bit that flipped in the mean, so it must happen twice.
+            Err(Setback::Sum(Failure::End(_))) => make().await,
+            made => made,
+        }
     }
 
     /// Returns the files, and the boots in which a majority has them. If some have been `validated`, no others will do.

@@ -10,7 +10,7 @@ use wardround_identity::{Digest, codec};
 use wardround_net::StallTimer;
 use wardround_net::reqwest::{Body, Method};
 
-use super::transfer::{decode, read_exactly};
+use super::transfer::{decode, read_all, read_exactly};
 use super::{Copied, CopyLabel, PartialSum, Peer, WantedBytes, WantedChunks, WantedSum, route, time_to_push};
 use crate::peers::chunk_transfer::Pieces;
 
@@ -42,9 +42,12 @@ impl Peer {
         let max_bytes = question.len() + len;
         let asking = self.send(&self.http, self.request(Method::POST, route::BATCH).body(question));
         let answer = timeout(time_to_push(len * wanted.batches.len(), self.timing), asking).await??;
-        let sum: PartialSum = decode(answer.of_up_to(max_bytes)).await?;
-        let fits =
-            sum.words.len() == len && !sum.batches.is_empty() && sum.batches.is_subset(&wanted.batches);
+        let mut words = read_all(answer.of_up_to(max_bytes)).await?;
+        let rest = words.get(len..).ok_or(io::ErrorKind::UnexpectedEof)?;
+        let batches = codec::decode(rest).map_err(io::Error::other)?;
+        words.truncate(len);
+        let sum = PartialSum { batches, words: words.into() };
+        let fits = !sum.batches.is_empty() && sum.batches.is_subset(&wanted.batches);
         fits.then_some(sum).ok_or_else(|| io::Error::other("it has added up something else"))
     }
 }

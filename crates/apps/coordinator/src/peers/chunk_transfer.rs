@@ -14,6 +14,7 @@
 //!
 //! Nothing here knows what the object is, or where its chunks are kept.
 
+use std::future::ready;
 use std::io;
 
 use bytes::{Buf, BufMut, Bytes};
@@ -152,9 +153,16 @@ impl Shipment {
         });
         let putting = chunks.map(|next| {
             let putting = next.map(|(chunk, bytes)| put(chunk, bytes));
-            async { putting?.await }
+            async {
+                match putting {
+                    Ok(putting) => putting.await.map(Ok),
+                    Err(broken) => Ok(Err(broken)),
+                }
+            }
         });
-        putting.buffered(CHUNKS_IN_FLIGHT).try_collect().await
+        // One put in so many syncs the file, and the others must not wait for it.
+        let outcomes = putting.buffer_unordered(2 * CHUNKS_IN_FLIGHT);
+        outcomes.try_fold(Ok(()), |all: io::Result<()>, one| ready(Ok(all.and(one)))).await?
     }
 }
 

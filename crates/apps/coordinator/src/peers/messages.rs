@@ -82,7 +82,8 @@ pub struct WantedSum {
 }
 
 /// The answer to a [`WantedSum`]: the sum of the masked words of these batches.
-#[derive(Serialize, Deserialize)]
+///
+/// The words travel as they are, and the encoded `batches` follow. Encoding megabytes of words would copy them three times.
 pub struct PartialSum {
     pub batches: BTreeSet<Digest>,
     pub words: Bytes,

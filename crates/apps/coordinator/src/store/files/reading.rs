@@ -3,9 +3,13 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use futures::{StreamExt, stream};
+use tokio::task::JoinHandle;
+use tokio::time::Instant;
 use tracing::{info, warn};
 use wardround_chunks::{Draft, Error, Manifest, Object};
 use wardround_disk::Fault;
@@ -24,6 +28,45 @@ pub enum Content {
     OnDisk(Files, Arc<Object>),
     /// It is whole, but not durable.
     Unfinished(Arc<Manifest>, Arc<Draft>),
+}
+
+/// A stream of a file's bytes. For a quick reader, the next chunk is put in the cache while the last one is sent.
+struct Reading {
+    files: Files,
+    hash: Digest,
+    offset: u64,
+    /// How many pieces in a row the reader has taken quickly.
+    quick_pieces: usize,
+    given_at: Instant,
+    ahead: Option<JoinHandle<()>>,
+}
+
+/// A slower reader gains little, and with hundreds of them its chunk would leave the cache before it was wanted.
+const QUICK: Duration = Duration::from_millis(2);
+/// A socket's buffer takes the first pieces quickly, however slow its reader is.
+const LEAST_QUICK_PIECES: usize = 16;
+
+impl Reading {
+    async fn next(mut self) -> io::Result<Option<(Bytes, Self)>> {
+        if self.given_at.elapsed() > QUICK {
+            // One pause is no sign of a slow link.
+            self.quick_pieces /= 2;
+        }
+        OptionFuture::from(self.ahead.take()).await;
+        let piece = self.files.piece(self.hash, self.offset).await?;
+        self.offset += piece.len() as u64;
+        self.quick_pieces = (self.quick_pieces + 1).min(4 * LEAST_QUICK_PIECES);
+        if self.quick_pieces >= LEAST_QUICK_PIECES {
+            let (files, hash, offset) = (self.files.clone(), self.hash, self.offset);
+            self.ahead = Some(tokio::spawn(async move {
+                if let Some(object) = files.object(hash).await {
+                    _ = files.piece_of(Content::OnDisk(files.clone(), object), offset).await;
+                }
+            }));
+        }
+        self.given_at = Instant::now();
+        Ok((!piece.is_empty()).then_some((piece, self)))
+    }
 }
 
 impl Content {
@@ -78,16 +121,18 @@ impl Files {
     ///
     /// The first piece is read at once, so that a caller hears of most trouble before it begins to answer.
     pub async fn stream(&self, hash: Digest, offset: u64) -> io::Result<Pieces> {
-        let next = async |files: Self, hash, offset| {
-            let piece = files.piece(hash, offset).await?;
-            let offset = offset + piece.len() as u64;
-            io::Result::Ok((!piece.is_empty()).then_some((piece, (files, offset))))
+        let reading = Reading {
+            files: self.clone(),
+            hash,
+            offset,
+            quick_pieces: 0,
+            given_at: Instant::now(),
+            ahead: None,
         };
-        let Some((first, state)) = next(self.clone(), hash, offset).await? else {
+        let Some((first, reading)) = reading.next().await? else {
             return Ok(stream::empty().boxed());
         };
-        let rest = stream::try_unfold(state, move |(files, offset)| next(files, hash, offset));
-        Ok(stream::iter([Ok(first)]).chain(rest).boxed())
+        Ok(stream::iter([Ok(first)]).chain(stream::try_unfold(reading, Reading::next)).boxed())
     }
 
     /// The file on this node's disk, where it is put first if it is missing or known to be damaged.
