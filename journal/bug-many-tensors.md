@@ -26,4 +26,6 @@ Even both gains added together would leave the leader above its bound. One needs
 The rest is spread over some twenty lists, with 20 to 120 bytes for each tensor. Halving them all would pass the test, and would not keep the promise. A header may have 100 MB, or about 1.5 million tensors, for each of which an agent would have under 100 bytes.
 So a bound that ignores the number of tensors needs all those lists on disk, or a limit of about 50,000 tensors, which would refuse studies that run today.
 
+**A node now keeps one parsed header** for all versions of a study, [for the sake of time](nodes-passes.md#the-other-paths). With 40,000 tensors its peak fell from 264 to 223 MB in one run each. That does not bound it.
+
 **The tests.** `test_with_many_tensors_an_agent_keeps_to_200_mb_and_6_bytes_for_each_parameter` and `test_with_many_tensors_a_node_keeps_to_its_memory_for_a_study_and_its_downloads` in [`test_open_memory.py`](../python/tests/test_open_memory.py).

@@ -89,4 +89,4 @@ The agent cannot lend its own file, since the next step changes that in place wh
 
 **Overlapping the unmasking with the step.** Stepping and writing already overlap. The step must wait until the whole sum has been judged, and the two stages take 0.35 and 0.45 s.
 
-**`study start`** still receives, checks, syncs and copies the model one after another.
+**`study start`** was left for [the next entry](nodes-passes.md), which also goes on with the nodes' stages.

@@ -19,6 +19,7 @@ use super::operator::MAX_OPERATION_BYTES;
 use super::{cluster, same_model};
 use crate::peers::chunk_transfer::Pieces;
 use crate::peers::gossip::Gossip;
+use crate::store::copies::first_for_a_majority;
 use crate::store::files::{Files, HeadStart, NewFile, Unusable};
 
 pub async fn start(
@@ -91,7 +92,8 @@ async fn take_first_model(
     let trouble = match check_model_size(len) {
         Ok(()) if files.has_room_for(len).await => {
             let file = files.new_file_like_newest(len).await?;
-            let head_start = HeadStart::begin(&call.log, gossip, charter.first_model, &file);
+            let head_start =
+                HeadStart::begin(gossip, first_for_a_majority(&call.log, gossip), charter.first_model, &file);
             let error = match file.fill_from(charter.first_model, pieces).await {
                 Ok(()) => return Ok((file, head_start)),
                 Err(error) => error,

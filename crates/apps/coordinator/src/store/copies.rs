@@ -90,6 +90,15 @@ pub async fn keep_on_majority_unless_stalled(
     timer.clone().run(keep(log, gossip, Enough::Majority, log.timing.give_up(), here, there)).await?
 }
 
+/// The peers that a copy to a majority would be sent to first.
+pub fn first_for_a_majority(log: &LogView, gossip: &Gossip) -> BTreeSet<NodeId> {
+    let config = log.ledger().cluster_config().clone();
+    let first = |(peers, needed): (Vec<&Peer>, usize)| {
+        Vec::from_iter(peers.iter().map(|peer| peer.id).filter(|&id| gossip.is_working(id)).take(needed))
+    };
+    Enough::Majority.among(log, gossip, &config).into_iter().flat_map(first).collect()
+}
+
 impl Enough {
     /// Some groups of peers, each with how many of them are needed beside this node.
     fn among<'a>(

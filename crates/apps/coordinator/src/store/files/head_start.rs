@@ -3,6 +3,7 @@
 //! Such a *head start* promises nothing, and may fail or break off at any point. Its receiver holds the chunks for a short
 //! while. The usual transfer then keeps those that match the model's hash, and sends the rest.
 
+use std::collections::BTreeSet;
 use std::future::ready;
 use std::io;
 use std::ops::Range;
@@ -18,14 +19,13 @@ use tokio::time::{sleep, timeout};
 use tracing::debug;
 use wardround_chunks::{Chunking, Draft};
 use wardround_identity::Digest;
+use wardround_ledger::NodeId;
 use wardround_net::blocking;
 
 use super::new_file::runs_of;
 use super::{Files, NewFile};
-use crate::log::LogView;
 use crate::peers::chunk_transfer::{self, CHUNKS_IN_FLIGHT, Pieces};
 use crate::peers::gossip::Gossip;
-use crate::store::copies::next_replicas;
 
 /// The slowest that a node is expected to check a model. The chunks are held that long.
 const CHECKED_BYTES_PER_S: u64 = 100 << 20;
@@ -41,13 +41,11 @@ pub struct HeadStart {
 
 impl HeadStart {
     /// A small file gets none. Neither does one that is like a stored one, since the replicas may have most of it.
-    pub fn begin(log: &LogView, gossip: &Arc<Gossip>, hash: Digest, file: &NewFile) -> Self {
+    pub fn begin(gossip: &Arc<Gossip>, peers: BTreeSet<NodeId>, hash: Digest, file: &NewFile) -> Self {
         let (draft, chunking) = (Arc::new(RwLock::new(Some(Arc::downgrade(&file.draft())))), file.chunking());
         let (stop, mut transfers) = (watch::Sender::new(()), JoinSet::new());
         let is_worth_it = !chunk_transfer::is_small(chunking) && !file.draft().may_share();
-        let others = log.ledger().cluster_config().copies() - usize::from(log.keeps_versions());
-        let working = next_replicas(log, gossip).into_iter().filter(|peer| gossip.is_working(peer.id));
-        for id in working.map(|peer| peer.id).take(if is_worth_it { others } else { 0 }) {
+        for id in peers.into_iter().filter(|_| is_worth_it) {
             let (gossip, pieces) =
                 (gossip.clone(), pieces_of(draft.clone(), chunking, file.arrived(), stop.subscribe()));
             transfers.spawn(async move {
@@ -60,7 +58,7 @@ impl HeadStart {
                 }
             });
         }
-        Self { draft, stop, transfers, patience: log.timing.silence() }
+        Self { draft, stop, transfers, patience: gossip.peers.timing().silence() }
     }
 
     /// Sends no more, and waits until the receivers hold what was sent. The file can then be finished.
