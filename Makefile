@@ -148,14 +148,14 @@ searches:
 
 # `test` tries a few thousand inputs on each decoder. This gives each a minute.
 fuzz:
-	WARDROUND_FUZZ_S=60 cargo test --locked -p wardround-fuzz -p wardround-proofs -p wardround-ring-rows -p wardround-trainer -- --nocapture upsets changed
+	WARDROUND_FUZZ_S=60 cargo test --locked -p wardround-fuzz -p wardround-proofs -p wardround-trainer -- --nocapture upsets changed
 
 # The vector kernels of ring rows on an emulated Arm processor. It needs `rustup target add aarch64-unknown-linux-gnu`,
 # and Debian's qemu-user, gcc-aarch64-linux-gnu and libc6-dev-arm64-cross. The fuzzer would take too long there.
 arm-test: export CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_LINKER = aarch64-linux-gnu-gcc
 arm-test: export CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_RUNNER = qemu-aarch64 -L /usr/aarch64-linux-gnu
 arm-test:
-	cargo test --release --locked --target aarch64-unknown-linux-gnu -p wardround-ring-rows --lib -- --skip no_changed_upload
+	cargo test --release --locked --target aarch64-unknown-linux-gnu -p wardround-proofs --lib -- ring:: --skip no_changed_upload
 	cargo test --release --locked --target aarch64-unknown-linux-gnu -p wardround-turning --test turning vectors
 
 # Debian packs it with the server, which installing would start, so it is only unpacked.

@@ -13,12 +13,12 @@ use serde::de::{
 };
 
 /// Types that refuse the fixed values, each with the encoding of a value that it takes. The layout has one run of two words
-/// of 8 bits and no size report, and the statement adds a public limit of 4.
+/// of 8 bits, no size report and no ring rows, and the statement adds a public limit of 4.
 const GIVEN: [(&str, &[u8]); 2] = [
-    ("wardround_proofs::layout::Recipe", &[1, 1, 2, 8, 8, 1, 0]),
+    ("wardround_proofs::layout::Recipe", &[1, 1, 2, 8, 8, 1, 0, 0]),
     (
         "(wardround_proofs::layout::Layout, wardround_proofs::statement::Limits)",
-        &[1, 1, 2, 8, 8, 1, 0, 1, 1, 4],
+        &[1, 1, 2, 8, 8, 1, 0, 0, 1, 1, 4],
     ),
 ];
 

@@ -74,9 +74,6 @@ pub struct Round {
 pub struct Inquest {
     pub round: u64,
     pub open: bool,
-    /// Nobody need be at fault.
-    #[serde(skip)]
-    pub may_have_wrapped: bool,
     asked: usize,
     answered: usize,
     convicted: u64,
@@ -230,7 +227,6 @@ impl History {
                 self.inquests.push_back(Inquest {
                     round,
                     open: true,
-                    may_have_wrapped: self.rounds.back().is_some_and(|round| round.repeated.is_some()),
                     asked,
                     answered: 0,
                     convicted: 0,

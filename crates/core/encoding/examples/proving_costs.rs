@@ -15,7 +15,7 @@ use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
 use wardround_encoding::{Contribution, Encoding, MARK_WIDTH, Review, Trained, Upload};
 use wardround_plan::{Forecast, Tensors, Terms, Weights};
-use wardround_proofs::{self as proofs, Engine, Prover, Row, Rows, Seeds};
+use wardround_proofs::{self as proofs, Engine, Instructions, Prover, Row, Rows, Seeds};
 use wardround_words::Words;
 
 const WEIGHTS: [u32; 12] = [100; 12];
@@ -70,9 +70,10 @@ fn measure(engine: Engine, encoding: &Encoding, contribution: Contribution, runs
     let seeds = Seeds::new(CONTEXT, 0).with_self_mask([0; 16]).with_report_mask([255; 16]);
     let seeds = (1..WEIGHTS.len() as u8).fold(seeds, |seeds, it| seeds.with_pair_mask(it.into(), [it; 16]));
     let (mut first, mut times) = (Vec::new(), STEPS.map(|_| Vec::new()));
-    timed(&mut first, || Prover::prepare_with(engine, statement, rng));
+    timed(&mut first, || Prover::prepare_with(engine, Instructions::fastest(), statement, rng));
     for _ in 0..runs {
-        let prover = timed(&mut times[0], || Prover::prepare_with(engine, statement, rng));
+        let prover =
+            timed(&mut times[0], || Prover::prepare_with(engine, Instructions::fastest(), statement, rng));
         let upload = timed(&mut times[1], || encoding.encode(contribution))?;
         let proven =
             timed(&mut times[2], || prover.prove(&seeds, Some(upload.class().into()), &upload, rng))?;

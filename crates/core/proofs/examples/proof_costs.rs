@@ -10,8 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use wardround_proofs::{
-    Case, Engine, Layout, Limits, MAX_LIMIT, Prover, Question, Row, Run, Seed, Seeds, Statement, Stopped,
-    Total, Upload, verify_batch,
+    Case, Engine, Instructions, Layout, Limits, MAX_LIMIT, Prover, Question, Row, Run, Seed, Seeds,
+    Statement, Stopped, Total, Upload, verify_batch,
 };
 
 const CLASSES: usize = 96;
@@ -42,7 +42,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let spare_bits = (64 - bits.min(63) + count.ilog2().div_ceil(2)).min(63);
 
     let (mut times, rng) = (Times::default(), &mut rand::rng());
-    times.of(0, "tables, once in a process", || Prover::prepare_with(engine, &statement, rng));
+    times.of(0, "tables, once in a process", || {
+        Prover::prepare_with(engine, Instructions::fastest(), &statement, rng)
+    });
     for run in 0..runs {
         let keep = if run % 2 == 0 { -1 } else { 0 };
         let values = |row: &Row, values: &mut [i64]| {
@@ -53,7 +55,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             }
             Ok::<_, Stopped>(())
         };
-        let prover = times.of(1, "site: prepare", || Prover::prepare_with(engine, &statement, rng));
+        let prover = times.of(1, "site: prepare", || {
+            Prover::prepare_with(engine, Instructions::fastest(), &statement, rng)
+        });
         let step = if keep == 0 { "site: the same for zeros" } else { "site: commit, prove and check" };
         let proven = times.of(2, step, || prover.prove(&all_seeds, Some(CLASSES - 1), &values, rng))?;
         let upload = Upload {
@@ -87,8 +91,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
                 opened: question.opened_masks(&seeds, &mask_words).ok_or("a seed is missing")?,
                 counted_neighbours: &BTreeSet::from_iter(1..=NEIGHBOURS),
             };
-            let answer = times
-                .of(7, "blame: answer", || question.answer(&case, &all_seeds, Some(&[]), &mask_words, rng))?;
+            let answer =
+                times.of(7, "blame: answer", || question.answer(&case, &all_seeds, &mask_words, rng))?;
             times.of(8, "blame: judge", || question.judge(&case, &answer.bytes))?;
         }
     }

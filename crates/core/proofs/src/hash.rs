@@ -24,7 +24,6 @@ pub enum Label {
     RingBlinding,
     RingStatement,
     RingProof,
-    RingTotal,
 }
 
 impl Label {
@@ -64,7 +63,6 @@ impl Label {
             Self::RingBlinding => "wardround proofs v1 ring blinding",
             Self::RingStatement => "wardround proofs v1 ring statement",
             Self::RingProof => "wardround proofs v1 ring proof",
-            Self::RingTotal => "wardround proofs v1 ring total",
         }
     }
 }

@@ -6,6 +6,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::hash::Label;
+use crate::ring::TILE;
+use crate::split::Split;
 
 /// Consecutive values that share a word width and a weight. A run begins a new row, so tensors that are alike should
 /// share one.
@@ -35,6 +37,7 @@ pub struct Layout {
     runs: Arc<[PlacedRun]>,
     parts: Arc<[Range<usize>]>,
     runs_in_parts: Arc<[usize]>,
+    split: Option<Arc<Split>>,
 }
 
 /// One row of a [`Layout`].
@@ -65,6 +68,10 @@ pub enum LayoutError {
     Weight(usize),
     #[error("an upload has more than 2^32 values or 2^17 rows; train fewer parameters")]
     TooLarge,
+    #[error(
+        "the first {0} runs cannot be in ring rows, which need one narrow width and a new weight for each run"
+    )]
+    NoRingRows(usize),
 }
 
 impl Layout {
@@ -76,12 +83,47 @@ impl Layout {
     pub const MAX_COLUMNS: usize = 1 << 16;
     /// The width of the size report's words, which no count of sites overflows.
     pub const REPORT_BITS: u8 = 32;
+    /// The widest words that ring rows take.
+    pub const MAX_RING_BITS: u8 = 22;
+    /// From so many values on, ring rows cost a site less than a commitment to each row. `journal/ring-rows.md` has the figures.
+    pub const LEAST_RING_VALUES: u64 = 1 << 21;
 
     /// Lays out `parts` in order, and then a size report on the first part. With no `classes` there is no report.
     pub fn new(parts: &[Vec<Run>], classes: usize) -> Result<Self, LayoutError> {
+        Self::of_runs(parts, classes, 0)
+    }
+
+    /// The same, with the first `runs` in ring rows. They must have one width of up to [`Self::MAX_RING_BITS`], and each must
+    /// have another weight than the one before it.
+    ///
+    /// - The key of the commitments is hashed from the round's context. So that must hash all that others can choose about an
+    ///   update, together with fresh randomness of the site's own. An update that lines up with the key makes an honest proof fail.
+    /// - If a site has a value that is several times too large for its word, its proof holds, but no sum with it opens.
+    /// - A sum is checked in [whole bands](Self::whole_bands), and no inquest can ask about any row.
+    pub fn with_ring_rows(parts: &[Vec<Run>], classes: usize, runs: usize) -> Result<Self, LayoutError> {
+        Self::of_runs(parts, classes, runs)
+    }
+
+    /// The layout that is cheapest to prove: with the first `runs` in ring rows, if those are narrow and many.
+    pub fn cheapest(parts: &[Vec<Run>], classes: usize, runs: usize) -> Result<Self, LayoutError> {
+        let first_runs = parts.iter().flatten().take(runs);
+        let are_many =
+            first_runs.fold(0, |sum: u64, run| sum.saturating_add(run.values)) >= Self::LEAST_RING_VALUES;
+        match Self::of_runs(parts, classes, if are_many { runs } else { 0 }) {
+            Err(LayoutError::NoRingRows(_)) => Self::new(parts, classes),
+            other => other,
+        }
+    }
+
+    fn of_runs(parts: &[Vec<Run>], classes: usize, ring_runs: usize) -> Result<Self, LayoutError> {
         let values = checked_values(parts, classes)?;
-        let columns = columns_for(values);
-        let mut hasher = Label::Layout.hasher(&[]);
+        let split = (ring_runs > 0).then(|| Split::new(parts, classes, ring_runs));
+        let split = split.map(|it| it.ok_or(LayoutError::NoRingRows(ring_runs))).transpose()?;
+        let columns = if split.is_some() { TILE } else { columns_for(values) };
+        let mut hasher = match &split {
+            Some(split) => Label::RingLayout.hasher(&[split.bands.digest(), split.rest.digest()]),
+            None => Label::Layout.hasher(&[]),
+        };
         let mut hash = |number: u64| _ = hasher.update(&number.to_le_bytes());
         hash(classes as u64);
         let (mut runs, mut part_rows) = (Vec::new(), Vec::new());
@@ -99,7 +141,8 @@ impl Layout {
             }
             part_rows.push(start..first_row);
         }
-        if first_row >= Self::MAX_ROWS {
+        // A split has its own limits on rows.
+        if first_row >= Self::MAX_ROWS && split.is_none() {
             return Err(LayoutError::TooLarge);
         }
         let report = Run { values: classes as u64, word_bits: Self::REPORT_BITS, value_bits: 1, weight: 1 };
@@ -114,10 +157,11 @@ impl Layout {
             runs: runs.into(),
             parts: part_rows.into(),
             runs_in_parts,
+            split: split.map(Arc::new),
         })
     }
 
-    /// The length of a full row. It is a power of two that follows from the number of values alone.
+    /// The length of a full row. It is a power of two.
     pub fn columns(&self) -> usize {
         self.columns
     }
@@ -173,6 +217,29 @@ impl Layout {
         (0..self.row_count()).map(|index| self.row(index))
     }
 
+    pub fn has_ring_rows(&self) -> bool {
+        self.split.is_some()
+    }
+
+    /// The shortest range that has these rows and can be [checked](crate::Total::check). Ring rows are checked in bands.
+    pub fn whole_bands(&self, rows: Range<usize>) -> Range<usize> {
+        let Some(split) = self.split().filter(|_| !rows.is_empty()) else { return rows };
+        let starts = split.band_starts(self);
+        let band_of = |row: usize| starts.windows(2).find(|band| (band[0]..band[1]).contains(&row));
+        let start = band_of(rows.start).map_or(rows.start, |band| band[0]);
+        start..band_of(rows.end - 1).map_or(rows.end, |band| band[1])
+    }
+
+    pub(crate) fn split(&self) -> Option<&Split> {
+        self.split.as_deref()
+    }
+
+    /// The index of the row that holds this value, counted through all runs and the size report.
+    pub(crate) fn row_at(&self, value: u64) -> usize {
+        let placed = self.runs[self.runs.partition_point(|placed| placed.first_value <= value) - 1];
+        placed.first_row + ((value - placed.first_value) / self.columns as u64) as usize
+    }
+
     /// A hash of all that the layout was made from.
     pub fn digest(&self) -> &[u8; 32] {
         &self.digest
@@ -196,9 +263,9 @@ impl Row {
         (word << spare).cast_signed() >> spare
     }
 
-    /// How many times `2^word_bits` the value exceeds what its word holds [as a signed integer](Self::signed).
-    pub fn wraps(&self, value: i64) -> i64 {
-        ((i128::from(value) + (1 << (self.word_bits - 1))) >> self.word_bits) as i64
+    /// Whether [`Rows::read_narrow`](crate::Rows::read_narrow) keeps its words.
+    pub fn is_narrow(&self) -> bool {
+        self.word_bits <= 24
     }
 }
 
@@ -214,13 +281,14 @@ struct PlacedRun {
 struct Recipe {
     parts: Vec<Vec<Run>>,
     classes: usize,
+    ring_runs: usize,
 }
 
 impl From<Layout> for Recipe {
     fn from(layout: Layout) -> Self {
         let mut runs = layout.runs.iter().map(|placed| placed.run);
         let parts = layout.runs_in_parts.iter().map(|&count| runs.by_ref().take(count).collect()).collect();
-        Self { parts, classes: layout.classes }
+        Self { parts, classes: layout.classes, ring_runs: layout.split().map_or(0, |split| split.runs) }
     }
 }
 
@@ -228,7 +296,7 @@ impl TryFrom<Recipe> for Layout {
     type Error = LayoutError;
 
     fn try_from(recipe: Recipe) -> Result<Self, LayoutError> {
-        Self::new(&recipe.parts, recipe.classes)
+        Self::of_runs(&recipe.parts, recipe.classes, recipe.ring_runs)
     }
 }
 

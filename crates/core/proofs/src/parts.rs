@@ -1,10 +1,9 @@
-//! The parts from which this crate's proofs are built, for the crate of ring rows, which builds another from them.
-//! None of them is safe on its own, so no other crate should use them.
+//! The parts of the row proofs from which [ring rows](crate::ring) build theirs.
 
 pub use crate::commit::Committer;
 pub use crate::equations::Equations;
 pub use crate::group::{
-    Blinder, Blinding, ITEM_BYTES, Point, Scalar, bases, decode_points, powers, public_sum, random_scalars,
+    Blinder, ITEM_BYTES, Point, Scalar, bases, decode_points, powers, public_sum, random_scalars,
 };
 pub use crate::hash::Label;
 pub use crate::math::{Combination, Factor, Projector, TESTS, Wide, dot, fold};

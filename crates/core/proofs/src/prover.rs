@@ -11,10 +11,12 @@ use crate::noise::{Noised, ProvenNoise};
 use crate::noise_signs::NoiseSigns;
 use crate::norm::{self, Witness};
 use crate::report;
+use crate::ring::{self, Instructions};
 use crate::rows::{Rows, Stopped};
 use crate::seeds::Seeds;
 use crate::share::OwnShare;
 use crate::side::Side;
+use crate::split::Sources;
 use crate::statement::Statement;
 use crate::transcript::Writer;
 use crate::verifier::Upload;
@@ -31,6 +33,17 @@ use crate::verifier::Upload;
 /// ```
 pub struct Prover {
     statement: Statement,
+    kind: Kind,
+}
+
+enum Kind {
+    Rows(Box<RowProver>),
+    Ring(Box<ring::Prover>),
+}
+
+/// The prover of a layout without ring rows, or of the rest beside them.
+pub(crate) struct RowProver {
+    statement: Statement,
     commit: commit::Prepared,
     proofs: Proofs,
 }
@@ -45,20 +58,34 @@ pub struct Proven {
 
 impl Prover {
     pub fn prepare(statement: &Statement, rng: &mut dyn CryptoRng) -> Self {
-        Self::prepare_with(Engine::fastest(), statement, rng)
+        Self::prepare_with(Engine::fastest(), Instructions::fastest(), statement, rng)
     }
 
-    pub fn prepare_with(engine: Engine, statement: &Statement, rng: &mut dyn CryptoRng) -> Self {
-        let commit = commit::Prepared::new(engine, statement.layout(), &largest_limits(statement), rng);
-        Self { statement: statement.clone(), commit, proofs: Proofs::new(engine, statement, rng) }
+    /// Ring rows use the `instructions`, and all commitments the `engine`.
+    pub fn prepare_with(
+        engine: Engine,
+        instructions: Instructions,
+        statement: &Statement,
+        rng: &mut dyn CryptoRng,
+    ) -> Self {
+        let kind = match statement.in_ring_rows() {
+            Some(it) => Kind::Ring(ring::Prover::prepare_with(instructions, engine, &it, rng).into()),
+            None => Kind::Rows(RowProver::prepare(engine, statement, rng).into()),
+        };
+        Self { statement: statement.clone(), kind }
     }
 
     /// A slower prover that takes all the integers which the statement allows, and not only those within the layout's
-    /// `value_bits`. No honest site has others, so this is for simulating one that is not.
+    /// `value_bits`. No honest site has others, so this is for simulating one that is not. Ring rows take no others.
     pub fn prepare_for_any_values(statement: &Statement, rng: &mut dyn CryptoRng) -> Self {
+        if statement.layout().has_ring_rows() {
+            return Self::prepare(statement, rng);
+        }
         let (engine, limits) = (Engine::fastest(), largest_limits(statement));
         let commit = commit::Prepared::for_values_of(|_| 64, engine, statement.layout(), &limits, rng);
-        Self { statement: statement.clone(), commit, proofs: Proofs::new(engine, statement, rng) }
+        let rows =
+            RowProver { statement: statement.clone(), commit, proofs: Proofs::new(engine, statement, rng) };
+        Self { statement: statement.clone(), kind: Kind::Rows(rows.into()) }
     }
 
     /// What it was prepared for.
@@ -69,7 +96,7 @@ impl Prover {
     /// Commits to `values`, which are the site's true integers before any modulus or mask, and proves the statement.
     /// `class` is the one that the site's size report names, if the layout has one. `seeds` are all of the site's.
     ///
-    /// It reads the value rows three times, or four above 67 million values, on the current `rayon` pool. It verifies its
+    /// It reads the value rows three times, or four in a very large upload, on the current `rayon` pool. It verifies its
     /// own result, so a fault on the site's machine gives an error and not evidence against the site.
     pub fn prove(
         self,
@@ -78,19 +105,13 @@ impl Prover {
         values: &dyn Rows,
         rng: &mut dyn CryptoRng,
     ) -> Result<Proven, ProveError> {
-        self.run(seeds, class, values, None, None, rng)
-    }
-
-    /// The same, but against the first part's limit less `share`. The caller must verify the result, with its own proof.
-    pub fn prove_sharing(
-        self,
-        share: &OwnShare,
-        seeds: &Seeds,
-        class: Option<usize>,
-        values: &dyn Rows,
-        rng: &mut dyn CryptoRng,
-    ) -> Result<Proven, ProveError> {
-        self.run(seeds, class, values, None, Some(share), rng)
+        match self.kind {
+            Kind::Rows(prover) => prover.run(seeds, class, values, None, None, rng),
+            Kind::Ring(prover) => {
+                let sources = Sources::new(self.statement.layout(), values);
+                prover.prove(&sources, seeds, class, &sources, rng)
+            }
+        }
     }
 
     /// The same for a statement with [noise](crate::Limits::Noised).
@@ -100,10 +121,31 @@ impl Prover {
         noised: &Noised<impl Rows, impl Rows>,
         rng: &mut dyn CryptoRng,
     ) -> Result<Proven, ProveError> {
-        if noised.signs != NoiseSigns::of(seeds) {
-            return Err(ProveError::OtherStatement);
+        match self.kind {
+            Kind::Rows(prover) if noised.signs == NoiseSigns::of(seeds) => {
+                prover.run(seeds, None, &noised.update, Some(&noised.proven), None, rng)
+            }
+            _ => Err(ProveError::OtherStatement),
         }
-        self.run(seeds, None, &noised.update, Some(&noised.proven), None, rng)
+    }
+}
+
+impl RowProver {
+    pub fn prepare(engine: Engine, statement: &Statement, rng: &mut dyn CryptoRng) -> Self {
+        let commit = commit::Prepared::new(engine, statement.layout(), &largest_limits(statement), rng);
+        Self { statement: statement.clone(), commit, proofs: Proofs::new(engine, statement, rng) }
+    }
+
+    /// Proves against the first part's limit less `share`. The caller must verify the result, with its own proof.
+    pub fn prove_sharing(
+        self,
+        share: &OwnShare,
+        seeds: &Seeds,
+        class: Option<usize>,
+        values: &dyn Rows,
+        rng: &mut dyn CryptoRng,
+    ) -> Result<Proven, ProveError> {
+        self.run(seeds, class, values, None, Some(share), rng)
     }
 
     fn run(

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use multiversion::multiversion;
 use rayon::prelude::*;
 
 use crate::layout::Row;
@@ -11,6 +12,23 @@ use crate::layout::Row;
 pub trait Rows: Sync {
     /// Writes all of `values`, whose length is `row.len`.
     fn read(&self, row: &Row, values: &mut [i64]) -> Result<(), Stopped>;
+
+    /// The same integers of a [narrow](Row::is_narrow) row, in 32 bits. One that does not fit keeps its low 24 bits, and is at
+    /// least `2^30`, so it never looks small. A source that has a quicker way should override this.
+    fn read_narrow(&self, row: &Row, values: &mut [i32]) -> Result<(), Stopped> {
+        let mut wide = vec![0; values.len()];
+        self.read(row, &mut wide)?;
+        narrow(&wide, values);
+        Ok(())
+    }
+}
+
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
+fn narrow(wide: &[i64], values: &mut [i32]) {
+    for (value, &wide) in values.iter_mut().zip(wide) {
+        let low = wide as i32;
+        *value = if i64::from(low) == wide { low } else { low & 0xff_ffff | 1 << 30 };
+    }
 }
 
 /// A source gave up, because its work was cancelled or it could not read. The source itself keeps the reason.

@@ -50,6 +50,9 @@ impl Statement {
         if (parts, classes) != (layout.parts().len(), layout.classes()) {
             return Err(LimitsError::Shape);
         }
+        if layout.has_ring_rows() && matches!(limits, Limits::Noised { .. }) {
+            return Err(LimitsError::Shape);
+        }
         if largest > Some(&MAX_LIMIT) {
             return Err(LimitsError::TooLarge);
         }

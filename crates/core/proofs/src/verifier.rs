@@ -10,10 +10,10 @@ use crate::group::{Blinder, ITEM_BYTES, Point, Scalar, decode_points};
 use crate::hash::Label;
 use crate::noise_signs::NoiseSigns;
 use crate::norm::{self, Claim, Shape};
-use crate::report;
 use crate::share::Share;
 use crate::statement::Statement;
 use crate::transcript::{FalseProof, Reader};
+use crate::{report, ring};
 
 /// What a node must check of one site's upload. The masked words are not needed.
 #[derive(Clone, Copy, Debug)]
@@ -45,6 +45,8 @@ pub struct Verified {
     pub(crate) rows: Vec<Point>,
     /// With noise, for the same rows: the commitment to the noise with its sign, and the offset of the minus side's blinding.
     pub(crate) noise: Vec<(Point, Scalar)>,
+    /// If the layout has ring rows, this has all the commitments.
+    pub(crate) ring: Option<Box<ring::Verified>>,
 }
 
 /// Verifies several uploads for much less than each costs alone. The results are those of [`Upload::verify`], in order.
@@ -52,7 +54,14 @@ pub fn verify_batch(uploads: &[Upload]) -> Vec<Result<Verified, FalseProof>> {
     let digests = Vec::from_iter(
         uploads.iter().map(|upload| *upload.hasher().update(upload.proof).finalize().as_bytes()),
     );
-    Equations::settle(&digests, |index, equations| uploads[index].read(None, equations))
+    Equations::settle(&digests, |index, equations| {
+        let upload = &uploads[index];
+        match upload.statement.in_ring_rows() {
+            Some(_) if upload.pledge.is_some() => Err(FalseProof::OtherNoise),
+            Some(statement) => Ok(upload.holding(upload.in_ring_rows(&statement).read(equations)?)),
+            None => upload.read(None, equations),
+        }
+    })
 }
 
 impl Upload<'_> {
@@ -71,7 +80,30 @@ impl Upload<'_> {
     /// # Panics
     /// If the layout has no such rows.
     pub fn verified_earlier_in(&self, rows: Range<usize>) -> Result<Verified, FalseProof> {
-        self.points(rows.clone()).and_then(|points| self.witness(rows, points))
+        let layout = self.statement.layout();
+        let Some((split, statement)) = layout.split().zip(self.statement.in_ring_rows()) else {
+            return self.points(rows.clone()).and_then(|points| self.witness(rows, points));
+        };
+        let (bands, rest) = (split.bands_in(layout, &rows), split.rest_in(layout, &rows));
+        Ok(self.holding(self.in_ring_rows(&statement).verified_earlier_in(bands, rest)?))
+    }
+
+    fn in_ring_rows<'a>(&'a self, statement: &'a ring::Statement) -> ring::Upload<'a> {
+        let Self { context, ring_index, commitments, proof, .. } = *self;
+        ring::Upload { statement, context, ring_index, commitments, proof }
+    }
+
+    fn holding(&self, ring: ring::Verified) -> Verified {
+        Verified {
+            statement: self.statement.clone(),
+            context: self.context,
+            ring_index: self.ring_index,
+            digest: self.hasher().finalize().into(),
+            first_row: 0,
+            rows: Vec::new(),
+            noise: Vec::new(),
+            ring: Some(ring.into()),
+        }
     }
 
     /// The hash of all that the update's proof is about.
@@ -94,7 +126,11 @@ impl Upload<'_> {
 
     /// Reads the proof, against the first part's limit less any share. This is **not** a check: what it returns counts
     /// only if the equations hold, together with those of the share's own proof.
-    pub fn read(&self, share: Option<&Share>, equations: &mut Equations) -> Result<Verified, FalseProof> {
+    pub(crate) fn read(
+        &self,
+        share: Option<&Share>,
+        equations: &mut Equations,
+    ) -> Result<Verified, FalseProof> {
         let (statement, layout) = (self.statement, self.statement.layout());
         if self.proof.len() != statement.proof_bytes() {
             return Err(FalseProof::Malformed);
@@ -169,6 +205,7 @@ impl Upload<'_> {
             first_row: range.start,
             rows,
             noise: noise.ok_or(FalseProof::Malformed)?,
+            ring: None,
         })
     }
 }
@@ -176,11 +213,17 @@ impl Upload<'_> {
 impl Statement {
     /// The exact length of an upload's commitments.
     pub fn commitment_bytes(&self) -> usize {
+        if let Some(statement) = self.in_ring_rows() {
+            return statement.commitment_bytes();
+        }
         ITEM_BYTES * self.layout().row_count() * if self.noise_limit().is_some() { 3 } else { 1 }
     }
 
     /// The exact length of an upload's proof.
     pub fn proof_bytes(&self) -> usize {
+        if let Some(statement) = self.in_ring_rows() {
+            return statement.proof_bytes();
+        }
         let parts = (0..self.layout().parts().len())
             .map(|part| self.shape(part, self.largest_limit(part)).proof_bytes());
         let report = self.class_limits().map_or(0, |limits| report::proof_bytes(limits.len()));

@@ -11,7 +11,6 @@ use wardround_model::{ReadRange, Stored};
 use wardround_protocol::Trailer;
 
 use crate::MaskedWords;
-use crate::wraps::Wraps;
 
 /// An upload whose words and trailer the site has both signed.
 #[derive(Clone)]
@@ -19,8 +18,6 @@ pub(crate) struct Kept {
     pub round: u64,
     pub words: MaskedWords,
     pub trailer: Trailer,
-    /// In memory only.
-    pub wraps: Wraps,
 }
 
 /// Far more than any record has. It keeps a damaged length from filling the memory.
@@ -44,6 +41,6 @@ impl Kept {
         file.visit(0..end_of_words as u64, &mut |bytes| _ = hasher.update(bytes)).ok()?;
         let (words, signed) = (MaskedWords::in_file(file, end_of_words as u64), &trailer.signed.body);
         let is_whole = trailer.is_signed_by(signer) && Digest::from(hasher.finalize()) == signed.words;
-        is_whole.then_some(Self { round: signed.round, words, trailer, wraps: Wraps::default() })
+        is_whole.then_some(Self { round: signed.round, words, trailer })
     }
 }

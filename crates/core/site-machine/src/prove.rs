@@ -10,7 +10,6 @@ use rand::CryptoRng;
 use wardround_proofs::{self as proofs, ProveError, Prover, Row, Statement, Stopped};
 
 use crate::mask::{Integers, Witness};
-use crate::wraps::Wraps;
 
 /// An order to draw the randomness for one round's proof.
 #[derive(Clone)]
@@ -40,7 +39,6 @@ pub struct ProveJob {
 pub struct Proven {
     pub(super) round: u64,
     pub(super) result: Result<proofs::Proven, ProveError>,
-    pub(super) wraps: Wraps,
 }
 
 impl PrepareJob {
@@ -63,22 +61,18 @@ impl ProveJob {
     pub(crate) fn prove(self, rng: &mut impl CryptoRng) -> Proven {
         let Self { round, prover, witness, wanted } = self;
         let Witness { body, integers } = &*witness;
-        let (result, wraps) = match integers {
+        let result = match integers {
             Integers::Planned(planned) => {
                 let while_wanted = |row: &Row, values: &mut [i64]| match wanted.strong_count() {
                     0 => Err(Stopped),
                     _ => witness.read_planned(row, values),
                 };
                 let class = planned.upload(&body.format).class();
-                (
-                    prover.prove(&body.seeds(), Some(class.into()), &while_wanted, rng),
-                    Wraps::of_update(witness.clone()),
-                )
+                prover.prove(&body.seeds(), Some(class.into()), &while_wanted, rng)
             }
-            // Noised words hold the proven bounds.
-            Integers::Noised(noised) => (prover.prove_noised(&body.seeds(), noised, rng), Wraps::default()),
+            Integers::Noised(noised) => prover.prove_noised(&body.seeds(), noised, rng),
         };
-        Proven { round, result, wraps }
+        Proven { round, result }
     }
 }
 

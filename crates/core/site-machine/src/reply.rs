@@ -83,9 +83,7 @@ impl ReplyJob {
             .map_err(|_| NoAnswer::OtherUpload)?;
         let words = self.asked.question().words_in(layout, &slice, &hash).ok_or(NoAnswer::OtherUpload)?;
         let mut answer = self.asked.answer_without_proof(words, upload.trailer.commitments.clone());
-        let wraps = upload.wraps.of_row(question.row());
-        let proven =
-            question.answer(&answer.case(), seeds, wraps.as_ref().map(|it| &it[..]), &mask_words, rng)?;
+        let proven = question.answer(&answer.case(), seeds, &mask_words, rng)?;
         answer.proof = proven.bytes.into();
         let (answer, edges) = (self.key.sign(answer), self.key.sign(self.asked.edges(proven.edges)));
         Ok(Reply::Answer(Box::new(FullAnswer { answer, edges, slice })))

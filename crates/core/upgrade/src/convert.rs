@@ -87,7 +87,6 @@ pub(crate) fn study(old: &old::Study, ledger: &old::Ledger) -> Result<import::St
         counted: counted(old, &ledger.roster),
         sites: sites.collect::<Result<_>>()?,
         suspensions_served: suspicions.inquests.served.clone(),
-        pardons: suspicions.inquests.pardons.0.clone(),
         implicated: import::Implicated {
             sites: suspicions.rejected_sums.implicated.clone(),
             bench_versions: suspicions.rejected_sums.bench_versions,

@@ -58,18 +58,6 @@ fn a_false_size_report_is_blamed_before_any_update_is_opened() {
     assert_eq!(alliance.count(|event| matches!(event, Event::Opened { round: 2, .. })), 0);
 }
 
-/// The failure could be an honest wrap, so the round is repeated in wider words as well.
-#[test]
-fn garbage_in_narrow_words_costs_one_round_and_convicts_its_sender() {
-    let mut alliance = Alliance::with_model(12, "invite = 12\nquorum = 5\ncolluders = 1", zeros(120_000));
-    alliance.save(3);
-    let before = alliance.rounds_lost();
-    alliance.plot = Plot::new([CHEAT], Garbage::Noise, Defence::Bluff);
-    alliance.save(1);
-    assert_eq!((alliance.rounds_lost() - before, alliance.convicted()), (1, vec![CHEAT]));
-    assert_clean(&mut alliance);
-}
-
 #[test]
 fn a_site_that_spoils_one_sum_of_narrow_words_is_convicted_or_suspended() {
     let mut alliance = Alliance::with_model(12, "invite = 12\nquorum = 5\ncolluders = 1", zeros(120_000));

@@ -10,7 +10,6 @@ use wardround_site::machine::Memory;
 
 use crate::cheats::spoil_with_one_away;
 use crate::plot::Trick;
-use crate::wraps::{BEYOND_ITS_WORDS, steady, wrap};
 use crate::*;
 
 const THREE: &str = "invite = 3\nquorum = 3";
@@ -104,19 +103,6 @@ fn a_noised_study_goes_on_with_a_needed_site_that_lost_its_state_in_two_spoiled_
     alliance.run_with_the_wall_clock_for(Duration::from_secs(400));
     let standing = alliance.standing(0);
     assert!(alliance.version() > 1, "known issue: state-lost-twice: the study waits for a {standing:?}");
-}
-
-#[test]
-#[should_panic(expected = "known issue: reboot-before-a-wrap")]
-fn an_honest_site_that_reboots_before_each_of_two_honest_wraps_is_not_suspended() {
-    let mut alliance = steady(5);
-    for versions in [4, 1] {
-        wrap(&mut alliance, 1, BEYOND_ITS_WORDS);
-        alliance.hospitals[1].reboot();
-        alliance.save(versions);
-    }
-    let suspended = alliance.suspended();
-    assert!(suspended.is_empty(), "known issue: reboot-before-a-wrap: {suspended:?} sit out");
 }
 
 #[test]

@@ -132,8 +132,6 @@ pub struct Forged {
     pub words: Bytes,
     pub commitments: Bytes,
     pub seeds: Seeds,
-    /// What the site has committed to, if that is not the agent's update.
-    pub integers: Option<Vec<i64>>,
     /// Otherwise the site keeps silent.
     pub answers: bool,
 }

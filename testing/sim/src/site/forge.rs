@@ -33,8 +33,6 @@ pub struct Forge<'a> {
     words: Vec<u8>,
     /// The agent's, until there is another.
     proven: Proven,
-    /// What that other one is about.
-    integers: Option<Vec<i64>>,
 }
 
 impl<'a> Forge<'a> {
@@ -62,18 +60,8 @@ impl<'a> Forge<'a> {
         let trailer = obligation.read(trailer, &kit.key.public()).ok()?;
         let proven = Proven { commitments: trailer.commitments.into(), proof: trailer.proof.into() };
         let statement = obligation.statement;
-        let mut forge = Self {
-            actor,
-            kit,
-            honest: upload,
-            placement,
-            format,
-            masks,
-            statement,
-            words,
-            proven,
-            integers: None,
-        };
+        let mut forge =
+            Self { actor, kit, honest: upload, placement, format, masks, statement, words, proven };
         let masker = forge.masks.masker(forge.format.layout());
         for row in forge.format.rows() {
             forge.change(row, |words| {
@@ -101,7 +89,7 @@ impl<'a> Forge<'a> {
             _ => self.flip_a_top_bit(),
         }
         let (seeds, commitments) = (self.masks.seeds(), self.proven.commitments.clone().into());
-        let (honest_hash, integers, signing) = (self.honest.hash, self.integers.take(), self.sign());
+        let (honest_hash, signing) = (self.honest.hash, self.sign());
         let hash = signing.upload.body.hash;
         // Twenty times nothing is still the honest upload.
         if hash != honest_hash || flaw == Some(Flaw::FalseProof) {
@@ -109,13 +97,8 @@ impl<'a> Forge<'a> {
                 matches!(kind, GarbageKind::BoostedUpdate | GarbageKind::BoostBehindHonestCommitments);
             actor.host.recorder.note(Fact::Forged(Forgery { site, round, hash, is_boosted, flaw, spike }));
         }
-        let forged = Forged {
-            words: signing.pieces[0].clone(),
-            commitments,
-            seeds,
-            integers,
-            answers: manner.answers_inquests,
-        };
+        let forged =
+            Forged { words: signing.pieces[0].clone(), commitments, seeds, answers: manner.answers_inquests };
         actor.state.send_modify(|state| state.keep_for_inquest(round, forged));
         Some(signing)
     }
@@ -211,7 +194,7 @@ impl<'a> Forge<'a> {
         }
         let prover = Prover::prepare_for_any_values(&self.statement, rng);
         match prover.prove(&self.masks.seeds(), Some(class), integers, rng) {
-            Ok(proven) => (self.proven, self.integers) = (proven, Some(integers.clone())),
+            Ok(proven) => self.proven = proven,
             Err(_) => {
                 self.proven.commitments.rotate_left(self.statement.commitment_bytes() / layout.row_count());
                 return Some(Flaw::FalseProof);

@@ -65,13 +65,10 @@ fn answer(kit: &Kit, forged: &Forged, asked: SiteQuestion) -> Option<FullAnswer>
     let points = asked.edges(&forged.seeds, case.counted_neighbours, &mask_words)?;
     let bluff = |_| {
         let mut bytes = [&asked.digest(&case)[..], points.as_flattened()].concat();
-        bytes.resize(asked.answer_bytes(case.statement, points.len()), 0);
+        bytes.resize(asked.answer_bytes(points.len()), 0);
         bytes
     };
-    let row = asked.row();
-    let values = forged.integers.iter().flatten().skip(row.first_value as usize).take(row.len);
-    let wraps = Vec::from_iter(values.map(|&value| row.wraps(value)));
-    let true_answer = asked.answer(&case, &forged.seeds, Some(&wraps), &mask_words, &mut rand::rng());
+    let true_answer = asked.answer(&case, &forged.seeds, &mask_words, &mut rand::rng());
     answer.proof = true_answer.map_or_else(bluff, |answer| answer.bytes).into();
     let edges = Edges { question, own: placement.own.end(), points: ends.into_iter().zip(points).collect() };
     Some(FullAnswer { answer: kit.key.sign(answer), edges: kit.key.sign(edges), slice })

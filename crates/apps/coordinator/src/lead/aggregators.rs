@@ -38,10 +38,7 @@ impl Finisher {
         round: RoundId,
         decision: Decision,
     ) -> io::Result<Decision> {
-        let (Decision::Investigate(inquiry) | Decision::Repeat { inquiry: Some(inquiry), .. }) = &decision
-        else {
-            return Ok(decision);
-        };
+        let Decision::Investigate(inquiry) = &decision else { return Ok(decision) };
         let (claims, row) = (self.claims_in(round), inquiry.row as usize);
         if claims.is_empty() {
             return Ok(decision);
@@ -59,13 +56,7 @@ impl Finisher {
                     .await;
             }
         }
-        Ok(match decision {
-            // The row may have wrapped as well.
-            Decision::Repeat { after, cause, next, .. } => {
-                Decision::Repeat { after, cause, next, inquiry: None }
-            }
-            _ => Decision::Abort(AbortReason::Garbage),
-        })
+        Ok(Decision::Abort(AbortReason::Garbage))
     }
 
     fn claims_in(&self, round: RoundId) -> BTreeMap<NodeId, Vec<Claim>> {

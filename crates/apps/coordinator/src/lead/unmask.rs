@@ -7,7 +7,6 @@
 //! it. So such a finding goes to the log only when a second attempt, on another replica, has found the very same words.
 //! That attempt keeps the ranges that passed, so one faulty machine among the replicas cannot spoil every attempt.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -17,7 +16,7 @@ use tracing::info;
 use wardround_ledger::{Approved, Command, Decision, Failure, Reviewed, Study, Sum};
 use wardround_model::{Figures, Recipe};
 use wardround_net::blocking;
-use wardround_proofs::{SumError, Total};
+use wardround_proofs::SumError;
 use wardround_protocol::{RoundId, UploadFormat};
 use wardround_secagg::Pass;
 
@@ -194,12 +193,11 @@ fn judge(
     base: &Base,
 ) -> Result<(Approved, Recipe, Figures), Setback> {
     let (mut ranges, mut errors) = (Vec::from_iter(reviewed.range()), Vec::new());
-    let (mut figures, mut repaired) = (Figures::default(), BTreeSet::<usize>::new());
+    let mut figures = Figures::default();
     for part in parts {
         match &part.outcome {
             RangeOutcome::Checked(measured) => {
                 ranges.extend(&measured.checked);
-                repaired.extend(&measured.repaired_rows);
                 figures.extend(&measured.figures);
             }
             &RangeOutcome::BadRow { row, may_have_wrapped: false, .. } => {
@@ -220,10 +218,6 @@ fn judge(
     });
     let ballots = ballots.transpose()?.and_then(|checked| checked.map_err(|error| errors.push(error)).ok());
     ranges.extend(ballots.as_ref().map(|checked| checked.range()));
-    // The limit is on the whole sum, so that the verdict does not depend on the number of parts.
-    errors.extend(
-        repaired.into_iter().nth(Total::MOST_REPAIRED_ROWS).map(|row| SumError::MayHaveWrapped { row }),
-    );
     // A cheat must not escape blame by also wrapping a row of an earlier range.
     if let Some(error) =
         errors.into_iter().min_by_key(|error| matches!(error, SumError::MayHaveWrapped { .. }))

@@ -55,7 +55,6 @@ pub enum RangeOutcome {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Measured {
     pub checked: Vec<CheckedRange>,
-    pub repaired_rows: Vec<usize>,
     pub figures: Figures,
 }
 

@@ -99,13 +99,12 @@ impl SealedSum {
         }
         let ranges = Vec::from_iter(ranges.into_iter().flatten());
         let checked = ranges.iter().map(|it| it.range().clone()).collect();
-        let repaired_rows = ranges.iter().flat_map(CheckedRows::repaired_rows).collect();
         let (sum, counted) =
             (self.sum(Ranges(ranges)).await?, self.shares(Pass::Updates).await?.unmasking.weights());
         let (format, tap) = (self.format.clone(), self.node.intake.tap.clone());
         let part = Arc::new(CheckedPart { strips, format, base, counted, sum, tap });
         let figures = part.measure().await?;
-        Ok(Ok((part, Measured { checked, repaired_rows, figures })))
+        Ok(Ok((part, Measured { checked, figures })))
     }
 
     /// The words and the commitments are added up while the holders answer.

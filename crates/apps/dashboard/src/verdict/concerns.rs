@@ -167,7 +167,7 @@ impl Scene<'_> {
 
     fn inquests(&self) -> Option<Concern> {
         let mut inquests = self.history.inquests.iter();
-        let inquest = inquests.rfind(|inquest| inquest.open && !inquest.may_have_wrapped)?;
+        let inquest = inquests.rfind(|inquest| inquest.open)?;
         let text = format!("An inquest is seeking the site that spoiled round {}.", inquest.round);
         concern(true, Warning, "SitesShutOut", text)
     }

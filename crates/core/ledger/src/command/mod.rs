@@ -241,8 +241,6 @@ pub enum Decision {
         after: Pass,
         cause: RepeatCause,
         next: Forecast,
-        /// False words look like a wrap, so a sum that may have wrapped has an inquest too.
-        inquiry: Option<Inquiry>,
     },
     Abort(AbortReason),
     /// Aborts for bad shares, and convicts the dealers whose shares do not give the secrets that they committed to.

@@ -76,7 +76,6 @@ pub struct Study {
     pub sites: BTreeMap<Name, SiteRecord>,
     /// These two outlast the inquests, which the import ends.
     pub suspensions_served: BTreeMap<Name, u32>,
-    pub pardons: BTreeMap<Name, u64>,
     pub implicated: Implicated,
     /// By version.
     pub spoiled_versions: BTreeMap<u64, Spoiled>,

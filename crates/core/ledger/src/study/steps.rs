@@ -179,14 +179,14 @@ impl Study {
             {
                 Outcome::NoOp
             }
-            Decision::Repeat { cause, next, inquiry, .. } => {
+            Decision::Repeat { cause, next, .. } => {
                 shared.audit.record(Event::Recalibrated { round: number, cause });
                 self.calibration.note_repeated(number, cause);
                 self.calibration.go_on_with(next);
                 if cause == RepeatCause::BoundsFixed {
                     self.rounds.note_held_by_bound();
                 }
-                self.abort_with(number, AbortReason::Recalibrate, inquiry, shared)
+                self.abort_with(number, AbortReason::Recalibrate, None, shared)
             }
             Decision::Investigate(inquiry) => {
                 self.abort_with(number, AbortReason::Garbage, Some(inquiry), shared)
@@ -373,11 +373,8 @@ impl Study {
         }
         self.between_rounds(shared.audit);
         if let Some(inquiry) = inquiry.filter(|_| !self.is_finished()) {
-            let may_have_wrapped = reason == AbortReason::Recalibrate;
-            if !may_have_wrapped {
-                self.suspicions.restart_clock(&self.charter.body, shared.audit);
-            }
-            self.suspicions.inquests_mut().open(ended, inquiry, may_have_wrapped, shared.audit);
+            self.suspicions.restart_clock(&self.charter.body, shared.audit);
+            self.suspicions.inquests_mut().open(ended, inquiry, shared.audit);
         }
         self.after_round(shared)
     }

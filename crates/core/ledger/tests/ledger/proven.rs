@@ -164,10 +164,7 @@ fn a_sum_that_wrapped_or_was_too_coarse_counts_as_opened_and_is_repeated_with_no
         );
         assert!(rig.events.contains(&Event::Recalibrated { round: 2, cause }));
         assert!(rig.events.contains(&Event::Aborted { round: 2, reason: AbortReason::Recalibrate }));
-        let asked = if cause == RepeatCause::Wrapped { QUORUM } else { 0 };
-        assert_eq!(rig.ledger.suspended().len(), asked);
-        (0..asked).for_each(|site| rig.answer(site));
-        assert_eq!(rig.events.contains(&Event::InquestClosed { round: 2, node_at_fault: false }), asked > 0);
+        assert!(!rig.events.iter().any(|event| matches!(event, Event::InquestOpened { .. })));
         assert!(rig.ledger.suspended().is_empty());
 
         let before = rig.ledger.clone();
@@ -185,14 +182,11 @@ fn words_that_hide_behind_a_wrap_are_blamed_in_the_second_round() {
         rig.play_until(Stage::Upload);
         let boosted = rig.send_upload(0, |integers| integers[..100].iter_mut().for_each(|it| *it *= 3));
         seal_beside(&mut rig, boosted);
-        let ending = rig.conclude();
-        // As if the first inquest had examined another row, in which honest words wrapped.
-        (0..QUORUM).for_each(|site| rig.answer(site));
-        ending
+        rig.conclude()
     });
     assert!(matches!(
         endings,
-        [Decision::Repeat { cause: RepeatCause::Wrapped, inquiry: Some(_), .. }, Decision::Investigate(_)]
+        [Decision::Repeat { cause: RepeatCause::Wrapped, .. }, Decision::Investigate(_)]
     ));
     assert_eq!(rig.version(), 1);
 }

@@ -2,7 +2,8 @@
 //!
 //! Over the integers, the words less the masks and the values are `2^k` times some small carries. Anyone can form a
 //! commitment `K` to those from the site's edges, and the site proves that their norm is small. Any other difference,
-//! divided by `2^k` in the field, is huge. That holds whether or not the values fit their words, so every row can be asked about.
+//! divided by `2^k` in the field, is huge.
+//! An honest site's carries are small only if its values fit their words, so an inquest asks about no other row.
 
 use std::collections::BTreeSet;
 
@@ -20,7 +21,7 @@ use crate::noise_signs::NoiseSigns;
 use crate::norm::{self, Claim, Shape, Witness};
 use crate::seeds::{Seeds, derived};
 use crate::side::Side;
-use crate::statement::{MAX_LIMIT, Statement};
+use crate::statement::Statement;
 use crate::transcript::{Reader, Writer};
 
 /// The public facts about one site's row. An answer begins with their digest, so it is evidence about no others.
@@ -49,8 +50,8 @@ pub struct Answer {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum NoAnswer {
     /// It could answer if its values fit their words, but that would tell the coordinator that they do.
-    #[error("the agent has restarted since that round, and no longer has the update that this answer needs")]
-    UpdateLost,
+    #[error("the coordinator asks about narrow words, which no inquest examines; tell the alliance")]
+    NarrowWords,
     #[error("the coordinator's account of the opened masks is false; tell the alliance")]
     FalseOpenedMasks,
     #[error("the site no longer has the seeds, words or commitments of that round")]
@@ -67,28 +68,26 @@ pub struct Judged {
 
 impl Question {
     /// For a site. It checks its own answer before returning it.
-    ///
-    /// `wraps` has the [wraps](Row::wraps) of the site's values in this row. Without them, it answers only if its public bound fits
-    /// the words.
     pub fn answer(
         &self,
         case: &Case,
         seeds: &Seeds,
-        wraps: Option<&[i64]>,
         mask_words: MaskWords,
         rng: &mut dyn CryptoRng,
     ) -> Result<Answer, NoAnswer> {
-        let wraps = match wraps {
-            Some(wraps) => wraps,
-            None if !self.fits(case) => return Err(NoAnswer::OtherUpload),
-            None if self.row.holds(case.statement.weighted_bound(&self.row)) => &[],
-            None => return Err(NoAnswer::UpdateLost),
-        };
-        let answer = self.unchecked_answer(case, seeds, wraps, mask_words, rng)?;
+        if *case.statement.layout() == self.layout && !self.can_be_answered(case.statement) {
+            return Err(NoAnswer::NarrowWords);
+        }
+        let answer = self.unchecked_answer(case, seeds, mask_words, rng)?;
         match self.judge(case, &answer.bytes) {
             Ok(judged) if judged.edges() == Some(&answer.edges) => Ok(answer),
             _ => Err(NoAnswer::WordsDiffer),
         }
+    }
+
+    /// Whether the words of this row hold all that the statement allows. That is public.
+    pub fn can_be_answered(&self, statement: &Statement) -> bool {
+        self.row.holds(statement.weighted_bound(&self.row))
     }
 
     /// For a node or an auditor, who must have checked that the site signed `answer`.
@@ -100,9 +99,9 @@ impl Question {
         Ok(Judged { edges: self.proven_edges(case, known, answer) })
     }
 
-    /// The exact length of the answer of a site with this statement and so many counted neighbours.
-    pub fn answer_bytes(&self, statement: &Statement, counted_neighbours: usize) -> usize {
-        ITEM_BYTES * (1 + counted_neighbours) + self.shape(statement, counted_neighbours).proof_bytes()
+    /// The exact length of the answer of a site with so many counted neighbours.
+    pub fn answer_bytes(&self, counted_neighbours: usize) -> usize {
+        ITEM_BYTES * (1 + counted_neighbours) + self.shape(counted_neighbours).proof_bytes()
     }
 
     /// What every answer about these facts begins with.
@@ -127,7 +126,6 @@ impl Question {
         &self,
         case: &Case,
         seeds: &Seeds,
-        wraps: &[i64],
         mask_words: MaskWords,
         rng: &mut dyn CryptoRng,
     ) -> Result<Answer, NoAnswer> {
@@ -151,14 +149,13 @@ impl Question {
             rests.iter_mut().zip(words.iter()).for_each(|(rest, &word)| *rest -= sign * i128::from(word));
             blinding -= edge_blinding;
         }
-        // Rounding to a multiple of 2^k takes off as much of the site's value as fits its word, and leaves its wraps.
+        // Rounding to a multiple of 2^k takes off the site's value, which fits its word.
         let bits = self.row.word_bits;
-        let mut carries = Zeroizing::new(Vec::from_iter(
+        let carries = Zeroizing::new(Vec::from_iter(
             rests.iter().map(|rest| ((rest + (1 << (bits - 1))) >> bits) as i64),
         ));
-        carries.iter_mut().zip(wraps).for_each(|(carry, &wraps)| *carry = carry.saturating_sub(wraps));
         let mut squares = carries.iter().map(|carry| u128::from(carry.unsigned_abs()).pow(2));
-        let unused = squares.try_fold(self.limit(case.statement, neighbours.len()), u128::checked_sub);
+        let unused = squares.try_fold(self.limit(neighbours.len()), u128::checked_sub);
         let witness = Witness {
             rows: &[Row { first_value: 0, weight: 1, ..self.row }],
             values: &*carries,
@@ -170,7 +167,7 @@ impl Question {
 
         let mut bytes = Vec::from_iter(self.digest(case).into_iter().chain(edges.iter().flatten().copied()));
         let mut writer = Writer::new(Label::CarryProof.hasher(&[&bytes]));
-        let prepared = norm::Prepared::new(engine, self.shape(case.statement, neighbours.len()), rng);
+        let prepared = norm::Prepared::new(engine, self.shape(neighbours.len()), rng);
         prepared.prove(&mut writer, &witness, rng).expect("a vector never stops");
         bytes.extend(writer.finish());
         Ok(Answer { bytes, edges })
@@ -186,12 +183,11 @@ impl Question {
         let claim = Claim {
             rows: &[(known - hidden) * inverse_power_of_two(self.row.word_bits)],
             weights: &[1],
-            limit: Point::mul_base(&self.limit(case.statement, neighbours.len()).into()),
+            limit: Point::mul_base(&self.limit(neighbours.len()).into()),
         };
         let (mut reader, mut equations) =
             (Reader::new(Label::CarryProof.hasher(&[head]), proof), Equations::new(&[answer]));
-        norm::verify(&self.shape(case.statement, neighbours.len()), &claim, &mut reader, &mut equations)
-            .ok()?;
+        norm::verify(&self.shape(neighbours.len()), &claim, &mut reader, &mut equations).ok()?;
         reader.finish().ok()?;
         Equations::all_hold([&equations]).then(|| encoded.as_chunks().0.to_vec())
     }
@@ -215,6 +211,7 @@ impl Question {
 
     fn fits(&self, case: &Case) -> bool {
         *case.statement.layout() == self.layout
+            && self.can_be_answered(case.statement)
             && case.commitments.len() == case.statement.commitment_bytes()
             && case.statement.noise_limit().is_some() == self.side.is_some()
             && case.words.len() == self.row.len
@@ -227,17 +224,14 @@ impl Question {
         all.skip(self.row.index).step_by(self.layout.row_count()).flatten().copied().collect()
     }
 
-    /// The masks and the word add at most `(neighbours + 2) / 2` to each carry. The values add a vector whose norm is at most
-    /// `wraps`, or is below a half if that is 0. It follows from the public bound, so it tells nothing of the site's class.
-    fn limit(&self, statement: &Statement, neighbours: usize) -> u128 {
-        let wraps =
-            (statement.weighted_bound(&self.row) / u128::from(self.row.weight)) >> (self.row.word_bits - 1);
-        (self.row.len as u128 * (neighbours as u128 + 2).pow(2) + 2 * wraps.pow(2)).min(MAX_LIMIT)
+    /// The masks and the word add at most `(neighbours + 2) / 2` to each carry.
+    fn limit(&self, neighbours: usize) -> u128 {
+        self.row.len as u128 * (neighbours as u128 + 2).pow(2)
     }
 
     /// The blinding base is `J`, so a false row blinding, which leaves a multiple of `H` in `K`, cannot be hidden.
-    fn shape(&self, statement: &Statement, neighbours: usize) -> Shape {
-        Shape::new(Blinder::J, self.layout.columns(), 1, self.limit(statement, neighbours))
+    fn shape(&self, neighbours: usize) -> Shape {
+        Shape::new(Blinder::J, self.layout.columns(), 1, self.limit(neighbours))
     }
 }
 

@@ -30,9 +30,9 @@ pub type MaskWords<'a> = &'a (dyn Fn(&Seed, &Row, &mut [u64]) + Sync);
 pub struct NotEvidence;
 
 impl Question {
-    /// There is none if the layout has no such row.
+    /// There is none if the layout has no such row, or has ring rows.
     pub fn new(layout: &Layout, context: [u8; 32], row: usize) -> Option<Self> {
-        (row < layout.row_count()).then(|| Self {
+        (row < layout.row_count() && !layout.has_ring_rows()).then(|| Self {
             layout: layout.clone(),
             context,
             row: layout.row(row),

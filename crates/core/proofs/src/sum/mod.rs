@@ -2,7 +2,6 @@
 
 mod search;
 mod source;
-mod wraps;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -11,12 +10,15 @@ use std::ops::Range;
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
+use self::source::{RowHash, Watched};
 use crate::group::{Point, Scalar};
 use crate::hash::Label;
 use crate::layout::{Layout, Row};
+use crate::ring::{self, Instructions};
 use crate::rows::{Rows, Stopped};
 use crate::seeds::Seeds;
 use crate::side::Side;
+use crate::split::Sources;
 use crate::verifier::Verified;
 
 /// The sum of the counted sites' commitments.
@@ -35,6 +37,8 @@ pub struct Total {
     offsets: Vec<Scalar>,
     /// For each part, the sum of the sites' proven bounds on its norm.
     bounds: Vec<u128>,
+    /// If the layout has ring rows, this has all the commitments.
+    ring: Option<Box<ring::Total>>,
 }
 
 /// Why an upload cannot be added. Each is the caller's mistake.
@@ -49,10 +53,9 @@ pub enum AddError {
 /// Why a sum must not be saved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SumError {
-    /// The proven bounds let this row overflow its words, so nobody need be at fault.
-    #[error(
-        "row {row} of the sum does not open its commitments, and may have wrapped; hold an inquest, and repeat the round in wider words"
-    )]
+    /// Nobody need be at fault, since the proven bounds let this row overflow its words. In a layout with ring rows every failure
+    /// is of this kind, and names the first row that was checked.
+    #[error("the sum does not open its commitments, and may have wrapped; repeat the round in 64-bit words")]
     MayHaveWrapped { row: usize },
     /// No wrap can explain it, so a site or a node is at fault.
     #[error("row {row} of the sum does not open its commitments; hold an inquest on that row")]
@@ -65,8 +68,8 @@ pub enum SumError {
     Stopped(#[from] Stopped),
 }
 
-/// Rows of a sum that open their commitments. As [`Rows`], it gives the exact sums of the sites' integers, with any wraps
-/// repaired. It stops at a row outside its range, or one that is no longer what was checked.
+/// Rows of a sum that open their commitments. As [`Rows`], it gives the exact sums of the sites' integers.
+/// It stops at a row outside its range, or one that is no longer what was checked.
 pub struct CheckedRows<R> {
     words: R,
     record: CheckRecord,
@@ -76,9 +79,8 @@ pub struct CheckedRows<R> {
 #[derive(Clone)]
 pub struct CheckRecord {
     range: CheckedRange,
-    /// The hash of each row's true integers, so it covers the repairs too.
-    hashes: Vec<[u8; 32]>,
-    repairs: wraps::Repairs,
+    /// The hash of each row's integers.
+    hashes: Vec<RowHash>,
 }
 
 /// The fact that some rows of one total were checked.
@@ -96,9 +98,6 @@ pub struct CheckedSum {
 }
 
 impl Total {
-    /// Finding a row takes up to 17 tests, so a sum with more wrapped rows than this is given up.
-    pub const MOST_REPAIRED_ROWS: usize = 16;
-
     /// The total of no sites.
     pub fn new(layout: &Layout, context: [u8; 32]) -> Self {
         Self::of_rows(layout, context, 0..layout.row_count())
@@ -106,8 +105,13 @@ impl Total {
 
     /// A total that can check only these rows, for a node that unmasks no others. It has the digest of the whole.
     pub fn of_rows(layout: &Layout, context: [u8; 32], range: Range<usize>) -> Self {
-        let (rows, bounds) = (vec![Point::default(); range.len()], vec![0; layout.parts().len()]);
-        let offsets = vec![Scalar::ZERO; range.len()];
+        let ring = layout.split().map(|split| {
+            let rest = Self::of_rows(&split.rest, context, split.rest_in(layout, &range));
+            ring::Total::of_bands(&split.bands, split.bands_in(layout, &range), rest, context).into()
+        });
+        let len = if ring.is_some() { 0 } else { range.len() };
+        let (rows, bounds) = (vec![Point::default(); len], vec![0; layout.parts().len()]);
+        let offsets = vec![Scalar::ZERO; len];
         Self {
             layout: layout.clone(),
             context,
@@ -117,6 +121,7 @@ impl Total {
             side: None,
             offsets,
             bounds,
+            ring,
         }
     }
 
@@ -131,6 +136,11 @@ impl Total {
             || upload.statement.noise_limit().is_some() != self.side.is_some()
         {
             return Err(AddError::OtherRound);
+        }
+        if let Some((total, of_upload)) = self.ring.as_mut().zip(upload.ring.as_ref()) {
+            total.add(of_upload)?;
+            self.sites.insert(upload.ring_index, upload.digest);
+            return Ok(());
         }
         let skipped = self.range.start.checked_sub(upload.first_row).ok_or(AddError::OtherRound)?;
         let rows = upload.rows.get(skipped..skipped + self.rows.len()).ok_or(AddError::OtherRound)?;
@@ -162,6 +172,7 @@ impl Total {
         self.sites.extend(other.sites);
         self.rows.iter_mut().zip(other.rows).for_each(|(sum, row)| *sum += row);
         self.bounds.iter_mut().zip(other.bounds).for_each(|(sum, bound)| *sum += bound);
+        self.ring = self.ring.zip(other.ring).map(|(one, other)| one.and(*other).into());
         self
     }
 
@@ -172,18 +183,18 @@ impl Total {
     }
 
     /// Whether sites that all keep within their proven bounds can overflow this row's words.
-    pub fn can_wrap(&self, row: &Row) -> bool {
+    pub(crate) fn can_wrap(&self, row: &Row) -> bool {
         !row.holds(self.layout.part_of(row.index).map_or(self.sites.len() as u128, |part| self.bounds[part]))
     }
 
     /// Checks some rows of the unmasked sum. Only the low `word_bits` of what `words` gives count. `opened` has, for each
     /// counted site, the seeds that unmasking has opened. The size report can be checked alone, after the first pass.
     ///
-    /// A call costs about as much as verifying an upload, however few its rows. It repairs up to 16 rows, if each has two
-    /// values that wrapped once, or one that wrapped up to 64 times. It names a spoiled row before one that may have wrapped.
+    /// A call costs about as much as verifying an upload, however few its rows. It names a spoiled row before one that may
+    /// have wrapped.
     ///
     /// # Panics
-    /// If this total has no such rows.
+    /// If this total has no such rows, or if they are not [whole bands](Layout::whole_bands).
     pub fn check<R: Rows>(
         &self,
         rows: Range<usize>,
@@ -195,16 +206,50 @@ impl Total {
             self.range.start <= rows.start && rows.start <= rows.end && rows.end <= self.range.end,
             "the total has no rows {rows:?}"
         );
-        let mut sites = Vec::from_iter(opened.iter().map(|seeds| seeds.ring_index));
-        sites.sort_unstable();
-        let fits = |seeds: &Seeds| seeds.context == self.context && seeds.cover(&self.layout, &rows);
-        if !sites.iter().eq(self.sites.keys()) || !opened.iter().all(fits) {
+        assert_eq!(self.layout.whole_bands(rows.clone()), rows, "ring rows are checked in whole bands");
+        if !self.is_opened_by(opened) || !opened.iter().all(|seeds| seeds.cover(&self.layout, &rows)) {
             return Err(SumError::WrongSeeds);
         }
-        let (hashes, repairs) = search::check(self, rows.clone(), &words, opened, rng)?;
-        let hashes = hashes.into_values().map(Into::into).collect();
-        let record = CheckRecord { range: CheckedRange { total: self.digest(), rows }, hashes, repairs };
+        let watched = Watched::new(&words, rows.clone());
+        let outcome = match &self.ring {
+            Some(ring) => self.check_with_ring_rows(ring, &rows, &watched, opened, rng),
+            None => search::check(self, rows.clone(), &watched, opened, rng),
+        };
+        let hashes = watched.hashes_after(outcome)?;
+        let record = CheckRecord { range: CheckedRange { total: self.digest(), rows }, hashes };
         Ok(CheckedRows { words, record })
+    }
+
+    /// Whether these are seeds of this round, one set for each counted site.
+    pub(crate) fn is_opened_by(&self, opened: &[Seeds]) -> bool {
+        let mut sites = Vec::from_iter(opened.iter().map(|seeds| seeds.ring_index));
+        sites.sort_unstable();
+        sites.iter().eq(self.sites.keys()) && opened.iter().all(|seeds| seeds.context == self.context)
+    }
+
+    fn check_with_ring_rows(
+        &self,
+        ring: &ring::Total,
+        rows: &Range<usize>,
+        words: &Watched,
+        opened: &[Seeds],
+        rng: &mut dyn CryptoRng,
+    ) -> Result<(), SumError> {
+        let split = self.layout.split().expect("the total was made for its layout");
+        let (sources, failed) =
+            (Sources::new(&self.layout, words), SumError::MayHaveWrapped { row: rows.start });
+        let bands = split.bands_in(&self.layout, rows);
+        ring.check(Instructions::fastest(), bands, &sources, opened, rng).map_err(|error| match error {
+            ring::SumError::DoesNotOpen => failed,
+            ring::SumError::WrongSeeds => SumError::WrongSeeds,
+            ring::SumError::Stopped(stopped) => stopped.into(),
+        })?;
+        let rest = split.rest_in(&self.layout, rows);
+        if rest.is_empty() || search::all_open(ring.rest(), rest, &sources, opened, rng)? {
+            Ok(())
+        } else {
+            Err(failed)
+        }
     }
 
     /// The witness for the whole sum, if `ranges` of this total cover every row, the size report included.
@@ -231,27 +276,27 @@ impl<R> CheckedRows<R> {
     pub fn range(&self) -> &CheckedRange {
         &self.record.range
     }
-
-    /// The rows in which wraps were repaired, which shows that their words are becoming too narrow.
-    pub fn repaired_rows(&self) -> impl ExactSizeIterator<Item = usize> {
-        self.record.repairs.keys().copied()
-    }
 }
 
 impl<R: Rows> Rows for CheckedRows<R> {
     fn read(&self, row: &Row, values: &mut [i64]) -> Result<(), Stopped> {
-        let CheckRecord { range, hashes, repairs } = &self.record;
-        let hash =
-            row.index.checked_sub(range.rows.start).and_then(|index| hashes.get(index)).ok_or(Stopped)?;
-        source::read_signed(&self.words, row, values)?;
-        source::repair(values, repairs.get(&row.index).map_or(&[], Vec::as_slice))?;
-        if source::hash_of(values) == *hash { Ok(()) } else { Err(Stopped) }
+        self.record.compare(row, || source::read_signed(&self.words, row, values))
+    }
+
+    fn read_narrow(&self, row: &Row, values: &mut [i32]) -> Result<(), Stopped> {
+        self.record.compare(row, || source::read_narrow_signed(&self.words, row, values))
     }
 }
 
 impl CheckRecord {
     pub fn range(&self) -> &CheckedRange {
         &self.range
+    }
+
+    /// Has a row read, and stops unless it is one that was checked and has the same hash as then.
+    fn compare(&self, row: &Row, read: impl FnOnce() -> Result<RowHash, Stopped>) -> Result<(), Stopped> {
+        let hash = row.index.checked_sub(self.range.rows.start).and_then(|index| self.hashes.get(index));
+        if *hash.ok_or(Stopped)? == read()? { Ok(()) } else { Err(Stopped) }
     }
 }
 

@@ -50,21 +50,9 @@ impl<'a> Hearing<'a> {
         }
     }
 
-    fn wraps(&self, site: u32) -> Vec<i64> {
-        let row = self.question.row();
-        let values = &self.round.sent[&site].plain[row.first_value as usize..][..row.len];
-        values.iter().map(|&value| row.wraps(value)).collect()
-    }
-
     fn honest_answer(&self, case: &Case) -> Result<Answer, NoAnswer> {
         let site = case.ring_index;
-        self.question.answer(
-            case,
-            &seeds(site).on(self.round.side),
-            Some(&self.wraps(site)),
-            &mask_words,
-            &mut rng(1),
-        )
+        self.question.answer(case, &seeds(site).on(self.round.side), &mask_words, &mut rng(1))
     }
 
     /// The site's best answer. Each of `shifts` pretends that the site's mask with that neighbour adds so much more to the
@@ -78,13 +66,7 @@ impl<'a> Hearing<'a> {
         };
         let answer = self
             .question
-            .unchecked_answer(
-                &self.case(site),
-                &seeds(site).on(self.round.side),
-                &self.wraps(site),
-                &shifted,
-                &mut rng(1),
-            )
+            .unchecked_answer(&self.case(site), &seeds(site).on(self.round.side), &shifted, &mut rng(1))
             .unwrap();
         let judged = self.question.judge(&self.case(site), &answer.bytes).unwrap();
         self.answers.insert(site, judged);
@@ -150,10 +132,7 @@ fn a_flipped_bit_in_a_node_blames_no_site() {
             let mut hearing = Hearing::new(&round, words);
             for site in round.counted() {
                 let answer = hearing.honest_answer(&hearing.case(site)).unwrap();
-                assert_eq!(
-                    answer.bytes.len(),
-                    hearing.question.answer_bytes(&round.statement, answer.edges.len())
-                );
+                assert_eq!(answer.bytes.len(), hearing.question.answer_bytes(answer.edges.len()));
                 let judged = hearing.question.judge(&hearing.case(site), &answer.bytes).unwrap();
                 hearing.answers.insert(site, judged);
             }
@@ -235,69 +214,19 @@ fn a_lying_coordinator_cannot_turn_an_honest_answer_into_evidence() {
     assert_eq!(Question::new(round.layout(), CONTEXT, 4), None);
 }
 
-/// Site 0 has zeros. The others put their whole bound into one value, or spread it over all.
-fn narrow_round(word_bits: u8, weight: u64, bound_bits: u32) -> Round {
-    let largest = (1i64 << bound_bits) / weight as i64;
-    Round::honest(public(&[run(100, word_bits, weight)], 1 << (2 * bound_bits)), |site| match site {
-        0 => vec![0; 100],
-        1 | 2 => {
-            Vec::from_iter((0..100).map(|at| if at == 0 { largest * (3 - 2 * i64::from(site)) } else { 0 }))
-        }
-        3 => vec![-largest / 10; 100],
-        _ => values(100, largest / 10, site.into()),
-    })
-}
-
+/// Site 0 has zeros, and site 1 has a value of the whole bound.
 #[test]
-fn an_answer_about_a_narrow_row_holds_and_is_as_long_whether_or_not_the_values_fit() {
-    for (word_bits, weight, bound_bits) in
-        [(8, 1, 7), (8, 3, 20), (1, 1, 62), (2, 1, 62), (33, 5, 62), (63, 1, 62)]
-    {
-        let round = narrow_round(word_bits, weight, bound_bits);
+fn a_row_is_answered_for_only_if_its_words_hold_the_public_bound_whether_or_not_the_values_fit() {
+    for (bound, refusal) in [(127, None), (128, Some(NoAnswer::NarrowWords))] {
+        let statement = public(&[run(1, 8, 3)], (3 * bound as u128).pow(2));
+        let round = Round::honest(statement, |site| vec![if site == 1 { bound } else { 0 }]);
         let hearing = Hearing::on(&round, 0);
-        assert_eq!([0, 1].map(|site| hearing.wraps(site)[0] != 0), [false, true]);
-        for site in round.counted() {
-            let answer = hearing.honest_answer(&hearing.case(site)).unwrap();
-            assert_eq!(
-                answer.bytes.len(),
-                hearing.question.answer_bytes(&round.statement, answer.edges.len())
-            );
+        for case in [0, 1].map(|site| hearing.case(site)) {
+            assert_eq!(hearing.honest_answer(&case).err(), refusal);
+            // Nothing that a site could sign about such a row convicts it.
+            let bluff = hearing.question.judge(&case, &hearing.question.digest(&case));
+            assert_eq!(bluff.is_err(), refusal.is_some());
         }
-    }
-}
-
-#[test]
-fn the_room_for_wraps_hides_no_false_word() {
-    for (word_bits, bound_bits) in [(8, 20), (1, 62), (33, 62)] {
-        for error in [1, -1 << (word_bits - 1)] {
-            let mut round = narrow_round(word_bits, 1, bound_bits);
-            round.change_word(3, 99, error);
-            let mut hearing = Hearing::on(&round, 0);
-            hearing.all_answer_but(&[]);
-            assert_eq!((hearing.false_answers(), hearing.false_edges()), (vec![3], vec![]));
-        }
-    }
-}
-
-#[test]
-fn a_site_without_its_update_refuses_a_narrow_row_whether_or_not_its_values_fit() {
-    let round = narrow_round(8, 1, 20);
-    let hearing = Hearing::on(&round, 0);
-    for site in [0, 1] {
-        let answer =
-            hearing.question.answer(&hearing.case(site), &seeds(site), None, &mask_words, &mut rng(1));
-        assert_eq!(answer, Err(NoAnswer::UpdateLost));
-    }
-}
-
-#[test]
-fn a_site_with_damaged_wraps_gives_no_answer() {
-    let round = narrow_round(8, 1, 20);
-    let hearing = Hearing::on(&round, 0);
-    for wraps in [&[][..], &[1], &[i64::MIN; 100], &[i64::MAX; 200]] {
-        let answer =
-            hearing.question.answer(&hearing.case(1), &seeds(1), Some(wraps), &mask_words, &mut rng(1));
-        assert_eq!(answer, Err(NoAnswer::WordsDiffer));
     }
 }
 

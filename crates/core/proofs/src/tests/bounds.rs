@@ -102,7 +102,7 @@ fn random_layouts_give_the_same_proof_under_every_engine() {
         let statement =
             reported(&runs, &[squares(&runs, &values) + dice.random_range(0..1 << 100), MAX_LIMIT]);
         let prove = |engine| {
-            Prover::prepare_with(engine, &statement, &mut rng(trial)).prove(
+            Prover::prepare_with(engine, Instructions::fastest(), &statement, &mut rng(trial)).prove(
                 &seeds(0),
                 Some(0),
                 &values,

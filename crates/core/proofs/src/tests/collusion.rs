@@ -35,8 +35,7 @@ fn a_fraction_that_its_weight_makes_whole_opens_no_sum() {
 }
 
 #[test]
-fn a_value_in_the_padding_is_not_taken_for_a_wrap() {
-    assert_eq!(check(4, 2, 3 * 16, 0), Ok(vec![0, 0, 16]));
+fn a_value_in_the_padding_opens_no_sum() {
     for column in [3, 127] {
         assert_eq!(check(4, column, 3 * 16, 0), Err(SumError::MayHaveWrapped { row: 0 }));
         assert_eq!(check(16, column, 3 * 16, 0), Err(SumError::Spoiled { row: 0 }));

@@ -9,5 +9,6 @@ mod layout;
 mod math;
 mod noise;
 mod privacy;
+mod ring_rows;
 mod round;
 mod sums;

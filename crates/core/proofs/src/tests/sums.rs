@@ -26,7 +26,7 @@ fn an_honest_sum_is_saved_exactly_in_words_of_any_width() {
 }
 
 #[test]
-fn values_beyond_their_words_need_no_repair_if_their_sum_fits() {
+fn values_beyond_their_words_are_saved_if_their_sum_fits() {
     let round = Round::honest(public(&[run(200, 8, 1)], 1 << 90), |site| {
         vec![[1 << 40, -1 << 40, 3][site.min(2) as usize]; 200]
     });
@@ -34,34 +34,10 @@ fn values_beyond_their_words_need_no_repair_if_their_sum_fits() {
 }
 
 #[test]
-fn rare_wraps_are_repaired_without_a_second_sum() {
-    for spikes in [
-        &[(0, 400)][..],
-        &[(299, -400)],
-        &[(5, 400), (127, -400)],
-        &[(130, 1200)],
-        &[(130, -37_000)],
-        &[(1, 400), (2, 400), (200, -400), (290, 5000)],
-    ] {
-        let round = narrow(spikes);
-        assert_eq!(round.saved(), Ok(round.true_sum()), "{spikes:?}");
+fn a_sum_that_wrapped_is_never_saved_and_starts_no_blame() {
+    for (spike, row) in [((0, 400), 0), ((130, -37_000), 1), ((299, -400), 2), ((260, 1 << 22), 2)] {
+        assert_eq!(narrow(&[spike]).saved(), Err(SumError::MayHaveWrapped { row }));
     }
-    let round = narrow(&[(1, 400), (290, 400)]);
-    let checked = round.total().check(0..5, round.unmasked(), &round.all_opened(), &mut rng(1)).unwrap();
-    assert_eq!(Vec::from_iter(checked.repaired_rows()), [0, 2]);
-}
-
-#[test]
-fn many_wraps_are_never_saved_and_start_no_blame() {
-    assert_eq!(
-        narrow(&[(130, 400), (131, 400), (132, 400)]).saved(),
-        Err(SumError::MayHaveWrapped { row: 1 })
-    );
-    assert_eq!(narrow(&[(260, 1 << 22)]).saved(), Err(SumError::MayHaveWrapped { row: 2 }));
-    let in_rows =
-        |rows: usize| Round::honest(public(&vec![run(1, 8, 1); rows], 1 << 30), |_| vec![20; rows]).saved();
-    assert_eq!(in_rows(16), Ok(vec![140; 16]));
-    assert_eq!(in_rows(17), Err(SumError::MayHaveWrapped { row: 16 }));
     let beyond_64_bits = Round::honest(public(&[run(1, 64, 1)], MAX_LIMIT), |_| vec![1 << 62]);
     assert_eq!(beyond_64_bits.saved(), Err(SumError::MayHaveWrapped { row: 0 }));
 }
@@ -104,8 +80,7 @@ fn a_row_can_wrap_exactly_when_the_proven_bounds_overflow_it() {
     for (bound, can_wrap) in [(73, false), (74, true)] {
         let round = Round::honest(public(&[run(1, 10, 8)], (8 * bound as u128).pow(2)), |_| vec![bound]);
         assert_eq!(round.total().can_wrap(&round.layout().row(0)), can_wrap);
-        let checked = round.total().check(0..1, round.unmasked(), &round.all_opened(), &mut rng(1)).unwrap();
-        assert_eq!(checked.repaired_rows().len(), usize::from(can_wrap));
+        assert_eq!(round.saved().err(), can_wrap.then_some(SumError::MayHaveWrapped { row: 0 }));
     }
 }
 
@@ -128,7 +103,7 @@ fn ranges_are_checked_apart_and_saving_needs_them_all() {
 
 #[test]
 fn a_replica_checks_its_rows_alone_and_no_bit_can_flip_on_their_way_to_the_leader() {
-    let round = narrow(&[(130, 400)]);
+    let round = narrow(&[(130, 200)]);
     let mut total = Total::of_rows(round.layout(), CONTEXT, 1..3);
     let of_rows = |site, rows| round.upload(site).verified_earlier_in(rows).unwrap();
     assert_eq!(total.add(&of_rows(0, 2..5)), Err(AddError::OtherRound));

@@ -77,10 +77,7 @@ fn fresh() -> BTreeMap<&'static str, Vec<u8>> {
     let mut rotated = [1.0, 2.0, 3.0, 4.0, 5.0, 6.0, 7.0, 8.0, 9.0, 10.0, 11.0];
     Rotation::new([2; 32]).apply(&mut rotated);
     BTreeMap::from([
-        (
-            "answer",
-            question().answer(&case(&proven.commitments), &seeds, Some(&[]), &mask_words, rng).unwrap().bytes,
-        ),
+        ("answer", question().answer(&case(&proven.commitments), &seeds, &mask_words, rng).unwrap().bytes),
         ("commitments", proven.commitments),
         ("proof", proven.proof),
         ("pledge", pledge),

@@ -148,9 +148,8 @@ impl Round {
     /// Signs the trailer, and returns the whole upload.
     pub fn proven(&mut self, turn: &mut Turn, proven: Proven) -> Option<Kept> {
         let Proof::UnderWay(obligation, _) = mem::take(&mut self.update.proof) else { return None };
-        let Proven { result, wraps, .. } = proven;
         let proven =
-            result.inspect_err(|_| self.give_up_update(turn, WithdrawalCause::TrainerFailed)).ok()?;
+            proven.result.inspect_err(|_| self.give_up_update(turn, WithdrawalCause::TrainerFailed)).ok()?;
         let round = self.number();
         let (State::ToOffer(outgoing) | State::Offered(outgoing)) = &mut self.update.state else {
             return None;
@@ -159,7 +158,6 @@ impl Round {
             round,
             words: outgoing.words.clone()?.without_update(),
             trailer: obligation.sign(proven, &turn.me.key),
-            wraps,
         };
         let bytes = outgoing.trailer.insert(kept.trailer.to_bytes()).clone();
         turn.effects.push(Effect::Trailer { round, bytes, record: kept.record() });

@@ -5,7 +5,6 @@ mod hostile;
 mod optimizers;
 mod plans;
 mod precision;
-mod proven;
 mod rounding;
 mod study;
 mod vectors;

@@ -226,8 +226,6 @@ pub enum Flaw {
     GroundlessInquest(u64),
     #[error("a node is blamed for round {0}, although not every counted site has answered")]
     NodeBlamedUnheard(u64),
-    #[error("a node is blamed for round {0}, although its sum may have wrapped")]
-    NodeBlamedForWrap(u64),
     #[error("no inquest on round {0} is open")]
     InquestNotOpen(u64),
     #[error("{0} owes that inquest no answer")]

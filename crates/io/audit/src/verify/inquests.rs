@@ -4,12 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use wardround_identity::{Name, Time};
-use wardround_legacy_0_5::audit::inquests as old;
 
 use super::flaw::{Flaw, ensure};
 
 const LEAST_SUSPENSION_VERSIONS: u64 = 16;
-const LEAST_SUSPENSION_AFTER_WRAP_VERSIONS: u64 = 2;
 /// It doubles with each debt after the second.
 const LEAST_SUSPICION: Duration = Duration::from_secs(300);
 
@@ -17,20 +15,15 @@ const LEAST_SUSPICION: Duration = Duration::from_secs(300);
 pub(super) struct Inquests {
     /// The round that ended last, with its counted sites, if its sum was spoiled and no round has begun since.
     pub just_spoiled: Option<(u64, BTreeSet<Name>)>,
-    /// The last round that was repeated because its sum may have wrapped. That counts as spoiled too.
-    pub last_wrapped: Option<u64>,
     open: BTreeMap<u64, Inquest>,
-    /// When the last inquest into a sum that no wrap explains was opened.
+    /// When the last inquest was opened.
     last_spoiled_at: Time,
-    /// For each site, the one inquest into a wrap from which it was excused without sitting out.
-    pardons: BTreeMap<Name, u64>,
 }
 
 struct Inquest {
     sites: BTreeMap<Name, Part>,
     /// Whether a site was shut out or excused, so that its upload may be what spoiled the sum.
     lacks_a_site: bool,
-    may_have_wrapped: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -47,12 +40,8 @@ impl Inquests {
         let (_, counted) =
             self.just_spoiled.take_if(|(ended, _)| *ended == round).ok_or(Flaw::GroundlessInquest(round))?;
         let sites = (&counted - convicted).into_iter().map(|site| (site, Part::Asked)).collect();
-        let (lacks_a_site, may_have_wrapped) =
-            (!counted.is_disjoint(convicted), self.last_wrapped == Some(round));
-        if !may_have_wrapped {
-            self.last_spoiled_at = at;
-        }
-        self.open.insert(round, Inquest { sites, lacks_a_site, may_have_wrapped });
+        self.last_spoiled_at = at;
+        self.open.insert(round, Inquest { sites, lacks_a_site: !counted.is_disjoint(convicted) });
         Ok(())
     }
 
@@ -68,33 +57,20 @@ impl Inquests {
         self.part(round, site).map(|part| *part = Part::Suspended(step))
     }
 
-    /// Ends a suspension that has run its course, or a site's first debt for a wrap.
+    /// Ends a suspension that has run its course.
     pub fn lapse(&mut self, round: u64, site: Name, step: u64) -> Result<(), Flaw> {
         let part = *self.part(round, site.clone())?;
-        let least = match self.open[&round].may_have_wrapped {
-            true => LEAST_SUSPENSION_AFTER_WRAP_VERSIONS,
-            false => LEAST_SUSPENSION_VERSIONS,
-        };
-        let has_served = matches!(part, Part::Suspended(since) if step >= since + least);
-        if !has_served && self.open[&round].may_have_wrapped {
-            self.pardons.entry(site.clone()).or_insert(round);
-        }
-        // Such a site stays in the inquest, since a neighbour may still dispute its edges.
-        if self.pardons.get(&site) == Some(&round) {
-            return self.answer(round, site);
-        }
+        let has_served = matches!(part, Part::Suspended(since) if step >= since + LEAST_SUSPENSION_VERSIONS);
         ensure(has_served, Flaw::ExcusedEarly(site.clone()))?;
         self.open.get_mut(&round).into_iter().for_each(|inquest| inquest.dismiss(&site));
         Ok(())
     }
 
     pub fn close(&mut self, round: u64, node_at_fault: bool) -> Result<(), Flaw> {
-        let Inquest { sites, lacks_a_site, may_have_wrapped } =
-            self.open.remove(&round).ok_or(Flaw::InquestNotOpen(round))?;
+        let Inquest { sites, lacks_a_site } = self.open.remove(&round).ok_or(Flaw::InquestNotOpen(round))?;
         if let Some((site, _)) = sites.into_iter().find(|&(_, part)| part != Part::Answered) {
             return Err(Flaw::StillOwes(site));
         }
-        ensure(!(node_at_fault && may_have_wrapped), Flaw::NodeBlamedForWrap(round))?;
         ensure(!(node_at_fault && lacks_a_site), Flaw::NodeBlamedUnheard(round))
     }
 
@@ -104,10 +80,10 @@ impl Inquests {
     }
 
     /// A site that one inquest has suspended may be invited, because the study may not be able to do without it.
-    /// Inquests into sums that may have wrapped do not count. `now` is `None` where no suspicion ends with time.
+    /// `now` is `None` where no suspicion ends with time.
     pub fn may_invite(&self, site: &Name, now: Option<Time>) -> Result<(), Flaw> {
         let owes = |inquest: &&Inquest| inquest.sites.get(site).is_some_and(|&part| part != Part::Answered);
-        let debts = self.open.values().filter(|inquest| !inquest.may_have_wrapped).filter(owes).count();
+        let debts = self.open.values().filter(owes).count();
         let is_suspect = (debts as u32).checked_sub(2).is_some_and(|doublings| {
             let lasts = LEAST_SUSPICION.saturating_mul(2u32.saturating_pow(doublings));
             now.is_none_or(|now| now.since(self.last_spoiled_at) < lasts)
@@ -124,13 +100,5 @@ impl Inquests {
 impl Inquest {
     fn dismiss(&mut self, site: &Name) {
         self.lacks_a_site |= self.sites.remove(site).is_some();
-    }
-}
-
-/// A migration ends all inquests, since the sites erase the secrets with which they could answer.
-/// The upgrade ends the open inquests.
-impl From<old::Inquests> for Inquests {
-    fn from(old: old::Inquests) -> Self {
-        Self { pardons: old.pardons, ..Self::default() }
     }
 }

@@ -6,7 +6,6 @@ use wardround_disclosure::Teams;
 use wardround_identity::{Digest, Name, PublicKey, Signature, Signed, Time};
 use wardround_legacy_0_5::audit::study as old;
 use wardround_model::Vote;
-use wardround_plan::RepeatCause;
 use wardround_protocol::numbering::{step_of, version_after_restore};
 use wardround_protocol::{
     AbortReason, Charter, Consent, Conviction, Event, Line, Mandate, MandateEnd, Patience, PrivacySpent,
@@ -269,13 +268,10 @@ impl Study {
                 self.between_rounds(version)?;
                 ensure(self.patience.has_run_out(&self.charter), Flaw::WrongPatience)?;
             }
-            Event::Recalibrated { round, cause } => {
-                self.round(round)?.abort(AbortReason::Recalibrate)?;
-                self.inquests.last_wrapped = (cause == RepeatCause::Wrapped).then_some(round);
-            }
+            Event::Recalibrated { round, .. } => self.round(round)?.abort(AbortReason::Recalibrate)?,
             Event::Aborted { round, reason } => {
                 self.round(round)?.abort(reason)?;
-                if reason == AbortReason::Garbage || self.inquests.last_wrapped == Some(round) {
+                if reason == AbortReason::Garbage {
                     self.inquests.just_spoiled = Some((round, self.round(round)?.respondents()));
                 }
                 tally.aborted += 1;
@@ -518,7 +514,8 @@ impl TryFrom<old::Study> for Study {
             awaits_vote: None,
             last_quorum: old.last_quorum,
             teams: TeamRecord::default(),
-            inquests: old.inquests.into(),
+            // The upgrade ends the open inquests.
+            inquests: Inquests::default(),
             restored_at: old.retries.restored_at,
             eras: old.retries.into(),
             training: Training::default(),

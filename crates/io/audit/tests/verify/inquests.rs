@@ -96,37 +96,17 @@ fn an_inquest_follows_a_spoiled_sum_and_hears_only_the_counted() {
 }
 
 #[test]
-fn an_inquest_may_follow_a_wrap_and_then_blames_no_node() {
-    let flaw = |cause, node_at_fault| {
-        let mut case = Case::new().ending(Some(AbortReason::Recalibrate));
-        *case.story.event("2 save") = Event::Recalibrated { round: 2, cause };
-        let answers = ["a", "b", "c"].map(|site| Event::Answered { round: 2, site: name(site) });
-        let ending = [Event::Aborted { round: 2, reason: AbortReason::Recalibrate }, opened(2)];
-        case.then(ending).then(answers).then([Event::InquestClosed { round: 2, node_at_fault }]).flaw()
-    };
-    assert_eq!(flaw(RepeatCause::Wrapped, false), None);
-    assert_eq!(flaw(RepeatCause::Wrapped, true), Some(Flaw::NodeBlamedForWrap(2)));
-    assert_eq!(flaw(RepeatCause::TooCoarse, false), Some(Flaw::GroundlessInquest(2)));
+fn no_inquest_follows_narrow_words_that_failed_their_check() {
+    let mut case = Case::new().ending(Some(AbortReason::Recalibrate));
+    *case.story.event("2 save") = Event::Recalibrated { round: 2, cause: RepeatCause::Wrapped };
+    let ending = [Event::Aborted { round: 2, reason: AbortReason::Recalibrate }, opened(2)];
+    assert_eq!(case.then(ending).flaw(), Some(Flaw::GroundlessInquest(2)));
 }
 
 #[test]
-fn a_site_is_excused_without_sitting_out_from_only_one_inquest_into_a_wrap() {
-    let flaw = |excused: [&str; 2]| {
-        let mut case = Case::new();
-        for (round, site) in (2..).zip(excused) {
-            case = case.ending(Some(AbortReason::Recalibrate));
-            *case.story.event(&format!("{round} save")) =
-                Event::Recalibrated { round, cause: RepeatCause::Wrapped };
-            case = case.then([
-                Event::Aborted { round, reason: AbortReason::Recalibrate },
-                opened(round),
-                Event::Excused { round, site: name(site) },
-            ]);
-        }
-        case.flaw()
-    };
-    assert_eq!(flaw(["a", "b"]), None);
-    assert_eq!(flaw(["a", "a"]), Some(Flaw::ExcusedEarly(name("a"))));
+fn no_site_is_excused_without_sitting_out() {
+    let excused = Event::Excused { round: 1, site: name("a") };
+    assert_eq!(Case::new().then([opened(1), excused]).flaw(), Some(Flaw::ExcusedEarly(name("a"))));
 }
 
 #[test]

@@ -22,27 +22,19 @@ use crate::{Finding, Inquiry, Outcome, Roster, Round};
 /// one lasts twice as long, so the rounds that a silent cheat spoils grow only with the logarithm of the study's length.
 const FIRST_SUSPENSION_VERSIONS: u64 = 16;
 
-/// For how many versions a site sits out if it signs only its edges after a sum that may have wrapped, and has done so before.
-/// An honest site does so if it has rebooted. A cheat gains few rounds, since each wrap keeps the words safe for longer.
-const SUSPENSION_AFTER_WRAP_VERSIONS: u64 = 2;
-
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Inquests {
-    /// The open inquests, by round. A site that owes a reply for two spoiled sums is seldom invited, and wraps are rare, so there
-    /// are few for each site.
+    /// The open inquests, by round. A site that owes a reply for two is seldom invited, so there are few for each site.
     open: BTreeMap<u64, Record>,
     findings: usize,
     disputes: u64,
-    /// How many suspensions for spoiled sums each site has sat out to their end.
+    /// How many suspensions each site has sat out to their end.
     served: BTreeMap<Name, u32>,
-    /// For each site, the first inquest into a wrap in which it signed only its edges. It owes that one no answer. The next
-    /// rounds have words that cannot wrap, so a cheat that goes on is named in its second round.
-    pardons: BTreeMap<Name, u64>,
 }
 
 impl Inquests {
     pub fn import(old: &import::Study) -> Self {
-        Self { served: old.suspensions_served.clone(), pardons: old.pardons.clone(), ..Self::default() }
+        Self { served: old.suspensions_served.clone(), ..Self::default() }
     }
 
     /// The open inquest into this round.
@@ -66,8 +58,8 @@ impl Inquests {
     }
 
     /// `round` has just ended.
-    pub fn open(&mut self, round: Round, inquiry: Inquiry, may_have_wrapped: bool, audit: &mut Audit) {
-        let Some(record) = Record::new(round, inquiry, may_have_wrapped) else {
+    pub fn open(&mut self, round: Round, inquiry: Inquiry, audit: &mut Audit) {
+        let Some(record) = Record::new(round, inquiry) else {
             return;
         };
         audit.record(Event::InquestOpened { round: record.question.round, row: record.question.row });
@@ -134,15 +126,9 @@ impl Inquests {
         self.open.values().flat_map(Record::debtors)
     }
 
-    /// The same, for the sums that no wrap can explain.
-    pub fn debtors_for_spoiled_sums(&self) -> impl Iterator<Item = &Name> {
-        self.open.values().filter(|record| !record.may_have_wrapped).flat_map(Record::debtors)
-    }
-
-    /// The debtors that the round after `last_round` would be the first to go without, and that may yet reply.
+    /// The debtors that the round after `last_round` would be the first to go without.
     pub fn newly_overdue(&self, last_round: u64) -> impl Iterator<Item = &Name> {
-        let record = self.open.get(&last_round).into_iter();
-        record.flat_map(|record| record.debtors().filter(|site| !record.has_lost_update(site)))
+        self.open.get(&last_round).into_iter().flat_map(Record::debtors)
     }
 
     /// The sites whose answers rest on an edge that its other end has not confirmed, once for each inquest.
@@ -156,11 +142,7 @@ impl Inquests {
                 .last_suspension()
                 .is_none_or(|since| version.saturating_sub(since) < FIRST_SUSPENSION_VERSIONS)
         };
-        self.open
-            .values()
-            .filter(|record| !record.may_have_wrapped)
-            .filter(is_recent)
-            .flat_map(Record::unconfirmed)
+        self.open.values().filter(is_recent).flat_map(Record::unconfirmed)
     }
 
     /// Lets go of the sites that are shut out or have sat out for long enough, and closes the inquests to which nothing is
@@ -170,26 +152,17 @@ impl Inquests {
             record.dismiss_shut_out_sites(roster);
             for (site, since) in record.suspensions() {
                 let served = self.served.get(&site).copied().unwrap_or(0);
-                let versions = if record.has_lost_update(&site) {
-                    SUSPENSION_AFTER_WRAP_VERSIONS
-                } else if record.may_have_wrapped {
-                    FIRST_SUSPENSION_VERSIONS
-                } else {
-                    FIRST_SUSPENSION_VERSIONS << served.min(32)
-                };
+                let versions = FIRST_SUSPENSION_VERSIONS << served.min(32);
                 if version.saturating_sub(since) >= versions {
                     record.dismiss(&site);
-                    self.served.insert(site.clone(), served + u32::from(!record.may_have_wrapped));
+                    self.served.insert(site.clone(), served + 1);
                     audit.record(Event::Excused { round, site });
                 }
             }
-            for site in record.debtors().filter(|site| record.has_lost_update(site)) {
-                self.pardons.entry(site.clone()).or_insert(round);
-            }
-            self.disputes += u64::from(record.settle(|site| self.pardons.get(site) == Some(&round), audit));
+            self.disputes += u64::from(record.settle(audit));
             let is_awaited = record.debtors().next().is_some();
             if !is_awaited {
-                let node_at_fault = record.has_all_its_sites() && !record.may_have_wrapped;
+                let node_at_fault = record.has_all_its_sites();
                 audit.record(Event::InquestClosed { round, node_at_fault });
             }
             is_awaited

@@ -18,8 +18,6 @@ use crate::{Inquiry, Roster, Round};
 pub(crate) struct Record {
     pub question: Question,
     pub layout: Layout,
-    /// Whether honest sites and nodes could have made the bad row. True answers then blame no node, and nobody gets a strike.
-    pub may_have_wrapped: bool,
     /// The round's cohort and committee, without the encrypted shares.
     pub dealt: Dealt,
     pub seal: Arc<SealSummary>,
@@ -50,12 +48,9 @@ pub(crate) struct Respondent {
 }
 
 impl Record {
-    /// `None` unless the round's seal was endorsed, and the inquiry fits the uploads that it counts.
-    pub fn new(
-        round: Round,
-        Inquiry { layout, row, sites, .. }: Inquiry,
-        may_have_wrapped: bool,
-    ) -> Option<Self> {
+    /// `None` unless the round's seal was endorsed, and the inquiry fits the uploads that it counts and is one that honest sites
+    /// can answer.
+    pub fn new(round: Round, Inquiry { layout, row, sites, .. }: Inquiry) -> Option<Self> {
         let Phase::Unmask(Releasing { sealed, endorsement, .. }) = round.phase else { return None };
         let (side, side_key) = (sealed.side(), sealed.side_key);
         let (mut dealt, seal, uploads) = (sealed.intake.dealt, sealed.seal.summary(), sealed.intake.accepted);
@@ -66,14 +61,13 @@ impl Record {
             return None;
         }
         let (asked, degree) = (question.in_layout(&layout)?, dealt.context.ring.degree() as usize);
-        let (mut respondents, mut longest_proof) = (BTreeMap::new(), 0);
+        let mut respondents = BTreeMap::new();
         for (ring_index, (limits, opened)) in sites {
             let signed = &uploads.get(dealt.cohort.members[ring_index].site())?.trailer().body;
             let statement = Statement::new(&layout, limits.clone()).ok()?;
-            if statement.digest() != *signed.statement.as_bytes() {
+            if statement.digest() != *signed.statement.as_bytes() || !asked.can_be_answered(&statement) {
                 return None;
             }
-            longest_proof = longest_proof.max(asked.answer_bytes(&statement, degree));
             let respondent = Respondent {
                 limits,
                 opened,
@@ -87,10 +81,9 @@ impl Record {
             respondents.insert(ring_index, respondent);
         }
         Some(Self {
-            answer_allowance: longest_proof + answer_allowance(&asked, &layout, degree),
+            answer_allowance: asked.answer_bytes(degree) + answer_allowance(&asked, &layout, degree),
             question,
             layout,
-            may_have_wrapped,
             dealt,
             seal: Arc::new(seal),
             endorsement,
@@ -150,16 +143,6 @@ impl Record {
     pub fn debtors(&self) -> impl Iterator<Item = &Name> {
         let debtors = self.respondents.iter().filter(|(_, respondent)| respondent.owes);
         debtors.map(|(&ring_index, _)| self.member(ring_index).site())
-    }
-
-    /// Whether the sum may have wrapped, and the site has done all that it could if it has rebooted since.
-    pub fn has_lost_update(&self, site: &Name) -> bool {
-        self.may_have_wrapped
-            && self.respondent(site).is_some_and(|(ring_index, it)| {
-                it.edges.is_some()
-                    && !it.has_answered
-                    && !self.differences.as_flattened().contains(&ring_index)
-            })
     }
 
     /// The sites that have answered, but could be hiding an error in an edge.
@@ -233,17 +216,14 @@ impl Record {
     }
 
     /// Works out who owes a reply, and returns whether there is a dispute.
-    pub fn settle(&mut self, is_pardoned: impl Fn(&Name) -> bool, audit: &mut Audit) -> bool {
+    pub fn settle(&mut self, audit: &mut Audit) -> bool {
         let (round, disputes) = (self.question.round, self.disputes());
         for (&ring_index, respondent) in &mut self.respondents {
             let site = self.dealt.cohort.members[ring_index].site();
-            let owes = !(respondent.has_answered || is_pardoned(site)) || disputes.contains_key(&ring_index);
+            let owes = !respondent.has_answered || disputes.contains_key(&ring_index);
             if respondent.owes && !owes {
                 respondent.suspended_at = None;
-                audit.record(match respondent.has_answered {
-                    true => Event::Answered { round, site: site.clone() },
-                    false => Event::Excused { round, site: site.clone() },
-                });
+                audit.record(Event::Answered { round, site: site.clone() });
             }
             respondent.owes = owes;
         }

@@ -92,9 +92,9 @@ impl Suspicions {
         }
     }
 
-    /// For each site, how many inquests it owes a reply, without those into sums that may have wrapped.
+    /// For each site, how many inquests it owes a reply.
     pub(crate) fn debts(&self) -> BTreeMap<&Name, u32> {
-        counts(self.inquests.debtors_for_spoiled_sums())
+        counts(self.inquests.debtors())
     }
 
     /// For each site, in how many recent inquests its answer rests on an edge that the other end has not confirmed.

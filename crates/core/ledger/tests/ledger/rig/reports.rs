@@ -40,7 +40,7 @@ impl Rig {
                 (Decision::OpenSum { forecast, idle_sites }, Some(learned))
             }
             Review::Repeat(Repeat { cause, next }) => {
-                (Decision::Repeat { after: Pass::Reports, cause, next, inquiry: None }, None)
+                (Decision::Repeat { after: Pass::Reports, cause, next }, None)
             }
             Review::KeepClosed(Exposure::OneSiteOutweighs) => {
                 (Decision::Abort(AbortReason::OneSiteOutweighs), None)
