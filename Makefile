@@ -156,7 +156,7 @@ arm-test: export CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_LINKER = aarch64-linux-g
 arm-test: export CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_RUNNER = qemu-aarch64 -L /usr/aarch64-linux-gnu
 arm-test:
 	cargo test --release --locked --target aarch64-unknown-linux-gnu -p wardround-proofs --lib -- ring:: --skip no_changed_upload
-	cargo test --release --locked --target aarch64-unknown-linux-gnu -p wardround-turning --test turning vectors
+	cargo test --release --locked --target aarch64-unknown-linux-gnu -p wardround-encoding --test turning vectors
 
 # Debian packs it with the server, which installing would start, so it is only unpacked.
 .tools/promtool:

@@ -35,11 +35,15 @@ pub fn left_for_download(terms: &Terms, error: f64) -> f64 {
 
 /// A bound, in units, on the norm of the rounding errors in a sum of so many sites' tensors.
 ///
-/// Each error has a variance of at most 1/4, and six deviations are added. The last term allows for the one value that each
-/// site may round away from zero.
+/// Each error has a variance of at most 1/4, and six deviations are added.
 pub(crate) fn error_in_units(sites: u32, len: usize) -> f64 {
     let sites = f64::from(sites);
-    (sites.sqrt() * (root(len) + 6.0) / 2.0 + sites).min(sites * root(len))
+    (sites.sqrt() * (root(len) + 6.0) / 2.0).min(sites * root(len))
+}
+
+/// A bound on the relative error from turning a tensor and keeping it in floats.
+pub(crate) fn keeping_error(extent: &Extent) -> f64 {
+    power_of_two(if extent.format == Format::Float64 { -48 } else { -23 })
 }
 
 /// The lifted norm of the error that is accepted in a tensor however small its step and its weights: half of the format's

@@ -1,5 +1,7 @@
 //! A round's encoding, and what each site must prove under it.
 
+use std::ops::Range;
+
 use wardround_plan::classes::{Class, Classes, TOP_CLASS, root};
 use wardround_plan::{ClipNorm, PRECISIONS, Plan, Terms, Weights};
 use wardround_proofs::{Layout, Limits, Statement};
@@ -9,6 +11,7 @@ use crate::error::EncodingError;
 use crate::grid::{DIGIT_BITS, Grids, LARGEST_NORM, Role};
 use crate::placement::{MOST_SUMS, Part, Placement};
 use crate::room::Room;
+use crate::turning::{Cut, Rotation};
 
 /// How one round's updates become integers. The coordinator and every site derive the same one.
 #[derive(Clone, Debug)]
@@ -24,8 +27,12 @@ pub struct Encoding {
     clip: Option<f64>,
     /// The most that any whole update measures after clipping.
     pub(crate) bound: f64,
+    pub(crate) cut: Cut,
+    pub(crate) rotation: Rotation,
     pub(crate) grids: Grids,
     pub(crate) placement: Placement,
+    /// The elements of each tensor that are not sent, in the order of their strips.
+    pub(crate) zeros: Vec<(usize, Range<usize>)>,
 }
 
 impl Encoding {
@@ -48,13 +55,28 @@ impl Encoding {
             (ClipNorm::Median { .. }, None) => Some(0.0),
         };
         let bound = clip.unwrap_or(f64::INFINITY).min(classes.edge(outlier_class));
-        let mut grids = Grids::new(terms, plan, cohort, bound);
+        let (cut, rotation) = (Cut::new(terms), Rotation::new(plan.rotation));
+        let mut grids = Grids::new(terms, &cut, plan, cohort, bound);
         let placement = Placement::new(&mut grids.arrays, terms.ballot)?;
-        let (terms, plan) = (terms.clone(), plan.clone());
-        Ok(Self { terms, plan, cohort, classes, outlier_class, clip, bound, grids, placement })
+        let (terms, plan, zeros) = (terms.clone(), plan.clone(), Vec::new());
+        let encoding = Self {
+            terms,
+            plan,
+            cohort,
+            classes,
+            outlier_class,
+            clip,
+            bound,
+            cut,
+            rotation,
+            grids,
+            placement,
+            zeros,
+        };
+        Ok(Self { zeros: encoding.unsent_elements(), ..encoding })
     }
 
-    /// The rows of every upload, of which the size report is the last. The move marks are not among them.
+    /// The rows of every upload, of which the size report is the last. The samples are not among them.
     pub fn layout(&self) -> &Layout {
         &self.placement.layout
     }
@@ -75,9 +97,28 @@ impl Encoding {
         self.bound
     }
 
-    /// What the integer 1 stands for in the first digits of this tensor's sum, and the width of those.
+    /// How many of the layout's first runs have pieces in narrow words. A sum of those can wrap, and no other can.
+    pub fn piece_runs(&self) -> usize {
+        self.placement.narrow_runs
+    }
+
+    /// The pieces of the large tensors. A small model has none.
+    pub fn cut(&self) -> &Cut {
+        &self.cut
+    }
+
+    /// The length of the row of [samples](crate::Upload::samples).
+    pub fn samples(&self) -> usize {
+        self.terms.tensors.len() + self.cut.samples()
+    }
+
+    /// What the integer 1 stands for in the first digits of this tensor's sum, and the width of those. For a tensor with
+    /// pieces, they are those of the piece with the coarsest unit.
     pub fn unit_and_width(&self, tensor: usize) -> (f64, Width) {
-        (self.grids.arrays[tensor].unit, self.grids.arrays[tensor].width)
+        let pieces = self.cut.pieces().iter().zip(self.grids.pieces()).filter(|it| it.0.tensor == tensor);
+        let coarsest = pieces.map(|it| it.1).max_by(|a, b| a.unit.total_cmp(&b.unit));
+        let grid = coarsest.unwrap_or(&self.grids.arrays[tensor]);
+        (grid.unit, grid.width)
     }
 
     /// What a site of the cohort that has this weight must prove.
@@ -103,6 +144,11 @@ impl Encoding {
         Statement::new(self.layout(), limits).expect("the units keep every norm within what a proof takes")
     }
 
+    /// What the integer 1 stands for in a sample of this tensor, and in its wide words.
+    pub(crate) fn sample_unit(&self, tensor: usize) -> f64 {
+        self.grids.proof_unit * self.terms.scale(tensor)
+    }
+
     /// The most that a whole update of this class measures after clipping.
     pub(crate) fn clipped_edge(&self, class: Class) -> f64 {
         self.classes.edge(class).min(self.bound)
@@ -122,8 +168,8 @@ fn check(terms: &Terms, plan: &Plan, cohort: Weights) -> Result<(), EncodingErro
         Err(EncodingError::Sums(terms.sums.len()))
     } else if !cohort.is_possible() {
         Err(EncodingError::Cohort(cohort))
-    } else if plan.tensors.len() > terms.tensors.len() {
-        Err(EncodingError::Plan { planned: plan.tensors.len(), found: terms.tensors.len() })
+    } else if plan.digits.len() > terms.tensors.len() {
+        Err(EncodingError::Plan { planned: plan.digits.len(), found: terms.tensors.len() })
     } else {
         Ok(())
     }

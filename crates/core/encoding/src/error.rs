@@ -29,7 +29,7 @@ pub enum EncodingError {
 }
 
 /// Why a site must withdraw its update. No cause depends on the plan.
-#[derive(Debug, PartialEq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum UpdateError {
     #[error(
         "the weight {weight} exceeds the cohort's heaviest, {heaviest}; use the weight that was declared"

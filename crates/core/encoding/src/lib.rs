@@ -3,18 +3,18 @@
 //!
 //! Everyone derives a round's [`Encoding`] from the charter's terms, the plan and the cohort.
 //!
-//! - A site calls [`Encoding::encode`]. The [`Upload`] gives its true integers to the prover and to [`words_of`].
+//! - A site [prepares](Encoding::survey) its update once for each training, and calls [`Encoding::upload`] for each attempt.
+//!   The [`Upload`] gives its true integers to the prover and to [`words_of`].
 //! - A node checks each site's proof against [`Encoding::statement`].
-//! - The leader calls [`Encoding::review`] on the sum of the size reports. If that gives an [`Opening`], the sum is unmasked
-//!   and checked against its commitments. If it may have wrapped, call [`Opening::wrapped`]. Otherwise
-//!   [`Encoding::mean`] decodes it, and [`Opening::judge`] says whether the mean may be saved.
+//! - The leader calls [`Encoding::review`] on the sum of the size reports. If that gives an [`Opening`], the sum is unmasked.
+//!   [`Opening::review_samples`] says whether its words are worth checking against their commitments. Then
+//!   [`Encoding::mean`] decodes them, and [`Opening::judge`] says whether the mean may be saved.
 //! - [`compact`] rounds the optimizer's step for the download.
 //!
 //! A study with differential privacy has a [`NoisedEncoding`] in place of all that.
 //!
 //! Only operations that IEEE 754 rounds exactly are used, in a fixed order, so all machines agree.
 
-mod absence;
 pub mod budget;
 pub mod compact;
 mod encoding;
@@ -32,16 +32,17 @@ mod room;
 pub mod rounding;
 mod scan;
 mod survey;
+mod turning;
 mod upload;
 
 pub use encoding::Encoding;
 pub use error::{EncodingError, UpdateError};
 pub use few_values::{VALUES_PER_MAGNITUDE, few_valued_tensors};
 pub use floats::peak;
-pub use grid::{LARGEST_NORM, narrow_tensors};
 pub use mean::Mean;
 pub use noised::NoisedEncoding;
-pub use opening::{Accepted, Array, Decoded, Exposure, Opening, Repeat, Review};
+pub use opening::{Accepted, Decoded, Exposure, Opening, Repeat, Review};
 pub use placement::{bytes_of, width_of, words_of};
 pub use scan::Trained;
-pub use upload::{Clipped, Contribution, MARK_WIDTH, Measured, Upload};
+pub use turning::{Cut, Floats, IdleRows, Piece};
+pub use upload::{Clipped, Contribution, Measured, Prepared, SAMPLE_WIDTH, Surveyed, Upload};

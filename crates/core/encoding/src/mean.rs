@@ -3,7 +3,7 @@
 use wardround_plan::PieceSize;
 use wardround_proofs::Stopped;
 
-/// The mean of a round's updates. It is cut into *strips*, which are about as long as a row of the sum, and which cover each
+/// The mean of a round's updates. It is cut into *strips*, which are pieces or rows of the sum, and which cover each
 /// element of each tensor once. The cuts follow from the encoding alone, so no result depends on who reads which strip.
 pub trait Mean: Sync {
     /// Gives `take` each run of the strip's values, with its tensor and the index of its first element there. It returns

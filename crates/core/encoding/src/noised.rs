@@ -13,7 +13,7 @@ use zeroize::Zeroizing;
 use crate::budget::left_for_download;
 use crate::error::EncodingError;
 use crate::floats::{nearest, squares};
-use crate::grid::roles;
+use crate::grid::{Role, roles};
 use crate::mean::Mean;
 use crate::room::Room;
 use crate::rounding::{offset_of, stream_of};
@@ -55,8 +55,8 @@ impl NoisedEncoding {
         };
         let statement = Statement::new(&Layout::new(&[vec![run]], 0)?, Limits::Noised { update, noise });
         let statement = statement.map_err(|_| EncodingError::NoiseScale)?;
-        let error = |is_forecast: bool| if is_forecast { left_for_download(terms, 0.0) } else { 0.0 };
-        let download_errors = roles(terms).into_iter().map(|role| error(role.is_forecast())).collect();
+        let error = |role: Role| if role == Role::Turned { left_for_download(terms, 0.0) } else { 0.0 };
+        let download_errors = roles(terms).into_iter().map(error).collect();
         Ok(Self { scale, tensors, statement, download_errors })
     }
 

@@ -12,8 +12,6 @@ pub(crate) struct Room {
     /// The sums over all values of their weights' second and fourth powers.
     squares: f64,
     fourth_powers: f64,
-    /// The sum of the squared weights over one value of each tensor, which may be rounded away from zero on purpose.
-    forced: f64,
     largest_weight: f64,
 }
 
@@ -25,7 +23,6 @@ impl Room {
             Self {
                 squares: room.squares + weight * weight * len,
                 fourth_powers: room.fourth_powers + (weight * weight) * (weight * weight) * len,
-                forced: room.forced + weight * weight,
                 largest_weight: room.largest_weight.max(weight),
             }
         })
@@ -41,7 +38,7 @@ impl Room {
         // A value's variance is at most 1/4, and also at most its own magnitude.
         let expected = norm * norm + (self.squares / 4.0).min(norm * self.squares.sqrt());
         let spread = 2.0 * self.largest_weight * norm + self.fourth_powers.sqrt();
-        (expected + DEVIATIONS * spread + self.forced).min(worst * worst) as u128
+        (expected + DEVIATIONS * spread).min(worst * worst) as u128
     }
 
     /// A bound on the sum of the roots of so many sites' limits, if their norms add up to `norm`.

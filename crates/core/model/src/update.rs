@@ -3,6 +3,7 @@
 use std::sync::OnceLock;
 
 use rayon::prelude::*;
+use wardround_encoding::Floats;
 use wardround_plan::Tensors;
 
 use crate::{DType, Layout, Model};
@@ -116,6 +117,15 @@ impl Layout {
 impl PartialEq for Update {
     fn eq(&self, other: &Self) -> bool {
         self.changes == other.changes
+    }
+}
+
+impl From<Change> for Floats {
+    fn from(change: Change) -> Self {
+        match change {
+            Change::Float32(values) => Self::Single(values),
+            Change::Float64(values) => Self::Double(values),
+        }
     }
 }
 

@@ -6,29 +6,45 @@ use serde::{Deserialize, Serialize};
 
 use crate::classes::Class;
 use crate::clipping::Clipping;
+use crate::planner::Planner;
 use crate::size::Size;
 
-/// How a round's updates are clipped, and what its sum is expected to need. With the cohort, it gives each tensor a unit and
-/// a word width. The default is the plan of a first round.
+/// How a round's updates are clipped, and what its sum is expected to need. With the cohort, it gives each tensor its units
+/// and its word width. The default is the plan of a first round.
 ///
 /// Sites take it from a coordinator that they do not trust. So it must be bound into the masks, every value is valid, and
 /// none allows more than the charter does.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Plan {
     pub clipping: Clipping,
-    /// For each tensor in order. One that has never moved has `None`, or lies past the end of the list.
-    pub tensors: Vec<Option<Span>>,
-    /// Every tensor has its *safe width*, which no sum of proven updates can overflow.
-    pub has_safe_widths: bool,
+    pub words: Words,
+    /// How many further digits each tensor has. Those past the end of the list have none.
+    pub digits: Vec<u8>,
+    /// The seed by which the pieces are turned. It is the hash of the model that was trained on, and a site takes no other.
+    pub rotation: [u8; 32],
 }
 
-/// The two ends of what one tensor's words must cover.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Span {
-    /// The L2 norm that the rounding errors in the sum may have. It gives the unit.
-    pub error: Size,
-    /// The largest magnitude that the sum's words must hold. It gives the width.
-    pub peak: Size,
+/// What an attempt sends of the large tensors' pieces, beside their samples.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Words {
+    /// No words. The attempt only measures the levels, unless no piece has moved.
+    #[default]
+    Samples,
+    /// Words for just these levels, which the same updates have shown.
+    Shown(Levels),
+    /// Words with room for levels that differ from these by a factor of about two.
+    Forecast(Levels),
+    /// Words of 64 bits in the finest unit, which cannot wrap.
+    Wide,
+}
+
+/// What a sum has shown.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Levels {
+    /// The level of each piece of the mean, which is its root mean square. Those past the end of the list are zero.
+    pub pieces: Vec<Size>,
+    /// By how many bits the units must be finer, for the server's optimizer or for sites that are not counted.
+    pub extra_bits: u8,
 }
 
 /// All that a study has learned about its updates. The default has learned nothing.
@@ -36,16 +52,7 @@ pub struct Span {
 pub struct Forecast {
     /// The plan of the next round.
     pub plan: Plan,
-    /// For each tensor, what the last saved sums that moved it needed, oldest first and without headroom.
-    pub history: Vec<Vec<Span>>,
-    /// For each tensor, how many sums in a row have been saved without moving it.
-    pub idle_versions: Vec<u8>,
-    /// For each tensor, whether a sum has ever been too coarse for it in the way that a false move mark causes.
-    pub doubted: Vec<bool>,
-    /// The size reports of the last saved sum in which a site moved.
-    pub reported: Option<Reported>,
-    pub misfits: Misfits,
-    pub backoff: Backoff,
+    pub planner: Planner,
     pub outliers: Outliers,
 }
 
@@ -61,51 +68,26 @@ pub struct Outliers {
     pub is_settled: bool,
 }
 
-/// The norms of the whole updates in one sum, after clipping.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Reported {
-    pub median: Size,
-    pub largest: Size,
-    /// The counted share of the cohort's weight. It needs no lift, and has none.
-    pub share: Size,
-}
-
-/// How plans have failed since the last saved version.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Misfits {
-    /// A sum wrapped, or the size reports showed that it would.
-    pub has_wrapped: bool,
-    pub has_jumped: bool,
-    pub coarse_sums: u8,
-}
-
-/// How cautious plans are after misfits. A site that causes one whenever it can so causes ever fewer.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Backoff {
-    /// It rises after each version with a misfit, and doubles the unit's headroom and the two holds below.
-    pub level: u8,
-    /// Versions without a misfit or a hold since the level changed.
-    pub clean_versions: u32,
-    /// How many versions are still to be made at the safe widths.
-    pub safe_versions: u32,
-    /// How many versions are still to be made with units that suit any step.
-    pub fine_versions: u32,
-    /// A sum was too coarse in spite of that hold. Until the level is low again, holds take the finest units.
-    pub holds_finest: bool,
-}
-
-/// Why a round is repeated.
+/// Why a round is repeated. The aliases are the names in the audit lines of releases up to 0.5.0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RepeatCause {
     NoMedian,
     UpdatesGrew,
     BoundsFixed,
-    SizeJumped,
-    Wrapped,
-    TooCoarse,
+    NoLevels,
+    #[serde(alias = "wrapped")]
+    FailedCheck,
+    #[serde(alias = "size_jumped", alias = "too_coarse")]
+    Misfit,
     NoBound,
     Outlier,
+}
+
+impl Plan {
+    pub fn digits_of(&self, tensor: usize) -> usize {
+        self.digits.get(tensor).map_or(0, |&digits| digits.into())
+    }
 }
 
 impl Forecast {
@@ -127,9 +109,9 @@ impl fmt::Display for RepeatCause {
                 "it would have clipped more than clip_norm allows, and a wider bound would expose a site that an \
                  aborted sum clipped; if this goes on, have the trainers take smaller steps, and see `wardround status`"
             }
-            Self::SizeJumped => "the updates were far larger or smaller than in the last version",
-            Self::Wrapped => "a value of the sum may have been too large for its word, so all words are now wider",
-            Self::TooCoarse => "the step of some tensor was too small for its unit, so that unit is now finer",
+            Self::NoLevels => "the sizes of the large tensors' steps had to be measured first",
+            Self::FailedCheck => "a value of the sum may have been too large for its word, so all words are now wider",
+            Self::Misfit => "the step of some tensor was too large for its words, or too small for its unit",
         })
     }
 }

@@ -6,13 +6,15 @@
 pub mod classes;
 mod clipping;
 mod forecast;
+mod planner;
 mod size;
 mod tensors;
 mod terms;
 mod weights;
 
 pub use clipping::{Clipping, Median};
-pub use forecast::{Backoff, Forecast, Misfits, Outliers, Plan, RepeatCause, Reported, Span};
+pub use forecast::{Forecast, Levels, Outliers, Plan, RepeatCause, Words};
+pub use planner::Planner;
 pub use size::{LIFT, PieceSize, Size, power_of_two};
 pub use tensors::Tensors;
 pub use terms::{

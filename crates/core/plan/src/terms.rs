@@ -41,6 +41,8 @@ pub struct Terms {
     /// The indices, in order, of the tensors in which every element matters, such as running variances. They have 64 bits
     /// whatever their size, and their steps are not rounded.
     pub exact_tensors: Vec<usize>,
+    /// The length of each tensor's rows. A long row that no site moved stays exactly as it is. It may be empty.
+    pub row_lens: Vec<usize>,
     /// [`SMALL_MODEL`]. Tests lower it, to plan a model that is quick to encode.
     pub small_model: usize,
     /// A sum may be opened even if one site outweighs the rest. Three sites must still have moved.
@@ -140,10 +142,16 @@ impl Terms {
             precision: DEFAULT_PRECISION,
             optimizer: OptimizerKind::Plain,
             exact_tensors: Vec::new(),
+            row_lens: Vec::new(),
             small_model: SMALL_MODEL,
             allows_dominant_site: false,
             ballot: None,
         }
+    }
+
+    /// What a tensor is divided by in the norm of a whole update: its limit over the default limit.
+    pub fn scale(&self, tensor: usize) -> f64 {
+        self.tensors[tensor].limit / self.default_limit
     }
 
     /// The `outlier_factor` as the nearest number of size classes.

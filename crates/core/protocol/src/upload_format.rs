@@ -1,15 +1,15 @@
 //! Where everything lies in the body of a round's uploads.
 //!
 //! A body is the *words* and then the [trailer](crate::Trailer). The words are the rows of the proofs' layout, which ends
-//! with any ballot and the size report, and then two rows that nothing commits to: the move marks and the metrics. Each row is packed
+//! with any ballot and the size report, and then two rows that nothing commits to: the samples and the metrics. Each row is packed
 //! in its own width and begins a new byte. With differential privacy, a row has the words of both [sides](Side), one after
 //! the other.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use wardround_encoding::estimate::{first_plan, settled_plan, step_bytes};
-use wardround_encoding::{Encoding, EncodingError, MARK_WIDTH, NoisedEncoding, width_of};
+use wardround_encoding::estimate::{step_bytes, usual_plan};
+use wardround_encoding::{Encoding, EncodingError, NoisedEncoding, SAMPLE_WIDTH, width_of};
 use wardround_identity::{Digest, Name};
 use wardround_model::noised_encoding;
 use wardround_plan::{Plan, Terms, Weights};
@@ -33,7 +33,7 @@ pub struct UploadFormat {
     /// It says who may vote, and is kept only if sites do.
     charter: Option<Arc<Charter>>,
     parameters: usize,
-    marks: usize,
+    samples: usize,
     metrics: usize,
     /// The offset of each row, and then the end of the last.
     offsets: Vec<u64>,
@@ -43,7 +43,7 @@ pub struct UploadFormat {
 #[derive(Clone, Debug)]
 pub enum Encoder {
     Planned(Encoding),
-    /// For a study with differential privacy. Its uploads have no size report, marks or metrics.
+    /// For a study with differential privacy. Its uploads have no size report, samples or metrics.
     Noised(NoisedEncoding, Rotation),
 }
 
@@ -81,28 +81,20 @@ impl Context {
 }
 
 impl Charter {
-    /// The format of a first round among so many sites of equal weight, for estimates of size. Later rounds send less.
-    pub fn first_format(
+    /// The format of a usual round among so many sites of equal weight, for estimates of size.
+    pub fn usual_format(
         &self,
         layout: &wardround_model::Layout,
         sites: u32,
     ) -> Result<UploadFormat, FormatError> {
-        let weights = Weights { sites, total: sites.into(), heaviest: 1 };
-        UploadFormat::new(
-            &self.terms(layout),
-            self,
-            &first_plan(),
-            weights,
-            self.privacy.map(|_| Digest::of(&[])),
-        )
+        let (terms, weights) = (self.terms(layout), Weights { sites, total: sites.into(), heaviest: 1 });
+        UploadFormat::new(&terms, self, &usual_plan(&terms), weights, self.privacy.map(|_| Digest::of(&[])))
     }
 
     /// About the lengths of a step and of an upload's body, once the study has learned the size of its steps.
     pub fn settled_bytes(&self, layout: &wardround_model::Layout) -> Option<(u64, u64)> {
-        let (terms, sites) = (self.terms(layout), self.least_quorum);
-        let weights = Weights { sites, total: sites.into(), heaviest: 1 };
-        let plan = settled_plan(&terms, Encoding::new(&terms, &first_plan(), weights).ok()?.bound());
-        let format = UploadFormat::new(&terms, self, &plan, weights, None).ok()?;
+        let format = self.usual_format(layout, self.least_quorum).ok().filter(|_| self.privacy.is_none())?;
+        let terms = self.terms(layout);
         let value_bytes =
             self.model_bytes.saturating_sub(self.tensors.fixed_bytes) as usize / layout.parameters().max(1);
         Some((step_bytes(&terms, value_bytes.clamp(1, 8)) as u64, format.body_bytes(1)))
@@ -110,7 +102,7 @@ impl Charter {
 
     /// About the length of an upload's body, for a site that has not been told a round's format yet.
     pub fn likely_upload_bytes(&self, layout: &wardround_model::Layout) -> u64 {
-        self.first_format(layout, self.least_quorum).map_or(self.model_bytes, |format| format.body_bytes(1))
+        self.usual_format(layout, self.least_quorum).map_or(self.model_bytes, |format| format.body_bytes(1))
     }
 }
 
@@ -123,11 +115,12 @@ impl UploadFormat {
         rotation: Option<Digest>,
     ) -> Result<Self, FormatError> {
         let noised = charter.privacy.map(|privacy| noised_encoding(&privacy, terms)).transpose()?;
-        let (encoder, marks, metrics) = match (noised, rotation) {
+        let (encoder, samples, metrics) = match (noised, rotation) {
             (Some(noised), Some(seed)) => (Encoder::Noised(noised, Rotation::new(*seed.as_bytes())), 0, 0),
             (None, None) => {
                 let encoding = Encoding::new(terms, plan, weights)?;
-                (Encoder::Planned(encoding), terms.tensors.len(), charter.metric_words())
+                let samples = encoding.samples();
+                (Encoder::Planned(encoding), samples, charter.metric_words())
             }
             _ => return Err(FormatError::Rotation),
         };
@@ -137,7 +130,7 @@ impl UploadFormat {
             side: None,
             charter: charter.best.as_ref().map(|_| charter.clone().into()),
             parameters,
-            marks,
+            samples,
             metrics,
             offsets: vec![0],
         };
@@ -183,6 +176,15 @@ impl UploadFormat {
         self.planned().map_or(self.layout().value_rows().end, Encoding::strips)
     }
 
+    /// Cuts `strips` into consecutive ranges of about so many values.
+    pub fn split_strips(&self, strips: Range<usize>, about_values: usize) -> Vec<Range<usize>> {
+        if let Some(encoding) = self.planned() {
+            return encoding.split_strips(strips, about_values);
+        }
+        let count = about_values.div_ceil(self.layout().columns());
+        strips.clone().step_by(count).map(|first| first..strips.end.min(first + count)).collect()
+    }
+
     /// What a site that dealt this weight must prove.
     pub fn statement(&self, weight: u32) -> Statement {
         match &self.encoder {
@@ -208,22 +210,22 @@ impl UploadFormat {
         self.planned()?.ballot_row()
     }
 
-    /// The rows that are in no strip of the mean: any ballot, the size report, the marks and the metrics.
+    /// The rows that are in no strip of the mean: any ballot, the size report, the samples and the metrics.
     pub fn last_rows(&self) -> Range<usize> {
         self.ballot_row().unwrap_or(self.layout().value_rows().end)..self.rows().end
     }
 
-    /// The indices of all rows, with the marks and the metrics.
+    /// The indices of all rows, with the samples and the metrics.
     pub fn rows(&self) -> Range<usize> {
         0..self.metrics_row() + 1
     }
 
-    pub fn marks_row(&self) -> usize {
+    pub fn samples_row(&self) -> usize {
         self.layout().row_count()
     }
 
     pub fn metrics_row(&self) -> usize {
-        self.marks_row() + 1
+        self.samples_row() + 1
     }
 
     /// # Panics
@@ -361,8 +363,8 @@ impl UploadFormat {
     }
 
     fn shape(&self, row: usize) -> (Width, usize) {
-        if row == self.marks_row() {
-            (MARK_WIDTH, self.marks)
+        if row == self.samples_row() {
+            (SAMPLE_WIDTH, self.samples)
         } else if row == self.metrics_row() {
             (METRIC_WIDTH, self.metrics)
         } else {

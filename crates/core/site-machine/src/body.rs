@@ -40,9 +40,9 @@ impl Body {
     /// All the masked words. Only one row for each thread is ever held unmasked.
     ///
     /// # Panics
-    /// If `integers` stops, or if the marks or the metrics do not fit the format.
-    pub fn words(&self, integers: &dyn Rows, marks: &Words, metrics: &Words) -> Bytes {
-        self.whole(|rows, bytes| self.mask(integers, [marks, metrics], rows, bytes))
+    /// If `integers` stops, or if the samples or the metrics do not fit the format.
+    pub fn words(&self, integers: &dyn Rows, samples: &Words, metrics: &Words) -> Bytes {
+        self.whole(|rows, bytes| self.mask(integers, [samples, metrics], rows, bytes))
     }
 
     /// The same for a study with differential privacy.
@@ -54,7 +54,7 @@ impl Body {
     pub(crate) fn mask(
         &self,
         integers: &dyn Rows,
-        [marks, metrics]: [&Words; 2],
+        [samples, metrics]: [&Words; 2],
         rows: Range<usize>,
         bytes: &mut [u8],
     ) {
@@ -62,7 +62,7 @@ impl Body {
         let masker = self.masks.masker(layout);
         let masked_row = |index: usize| {
             let mut words = match index {
-                _ if index == format.marks_row() => marks.clone(),
+                _ if index == format.samples_row() => samples.clone(),
                 _ if index == format.metrics_row() => metrics.clone(),
                 _ => words_of(integers, &layout.row(index)).expect("the integers are in memory"),
             };

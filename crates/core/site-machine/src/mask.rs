@@ -9,13 +9,14 @@ use std::{fmt, io};
 
 use wardround_encoding::{Clipped, Contribution, Encoding, Measured, UpdateError, Upload};
 use wardround_identity::{Digest, Name};
-use wardround_model::{Base, Layout, Reporter, Trained, Update};
+use wardround_model::{Base, Layout, Reporter, Update};
 use wardround_proofs::{CommittedNoise, Noised, Row, Rows, Stopped};
 use wardround_protocol::privacy::{Noise, Privacy};
 use wardround_protocol::{Encoder, MetricSlot, UploadFormat, WithdrawalCause, metric_row};
 use wardround_words::Words;
 use zeroize::Zeroizing;
 
+use crate::plain::Plain;
 use crate::words::Source;
 use crate::{Body, Keeping, MaskedWords};
 
@@ -104,15 +105,14 @@ pub(super) struct Planned {
     update: PlannedUpdate,
     measured: Arc<Measured>,
     ballot: [i64; 2],
-    marks: Words,
+    samples: Words,
     metrics: Words,
 }
 
-/// An update whose integers are worked out whenever a row is read. They are the same each time. The update itself stays as
-/// it is, since a further attempt may encode it under another plan.
+/// An update whose integers are worked out whenever a row is read. They are the same each time.
 pub(super) struct PlannedUpdate {
     pub base: Base,
-    pub trained: Arc<Trained>,
+    pub plain: Arc<Plain>,
     pub weight: u32,
     pub seed: u32,
 }
@@ -181,24 +181,21 @@ impl Work {
     fn encode(self, format: &UploadFormat) -> Result<(Integers, Clipped), MaskError> {
         match self {
             Self::Planned { update, reporter, slot, ballot, mark_key, must_move } => {
-                let words = reporter.words(update.trained.evaluation.as_ref());
-                let metrics = metric_row(&slot.fill(&words, update.trained.is_blurred));
-                let (encoding, contribution) = update.under(format);
-                let upload = encoding.encode(contribution);
-                update.base.check_reads()?;
-                let upload = upload.map_err(|error| match error {
-                    UpdateError::WholeNumbers { tensor } => {
-                        MaskError::Tensor { name: update.base.layout().tensors()[tensor].name.clone(), error }
-                    }
-                    error => error.into(),
-                })?;
+                let PlannedUpdate { base, plain, seed, .. } = &update;
+                let words = reporter.words(plain.trained.evaluation.as_ref());
+                let metrics = metric_row(&slot.fill(&words, plain.trained.is_blurred));
+                let prepared = plain.prepare(planned(format), base, *seed)?.prepared.clone();
+                let upload = planned(format).upload(update.contribution(), prepared)?;
                 // The nodes count the two lowest classes of size as idle.
                 if must_move && upload.class() <= 1 {
                     return Err(MaskError::Idle);
                 }
-                let (marks, clipped, measured) =
-                    (upload.marks(&mark_key), upload.clipped(), upload.into_measured());
-                Ok((Integers::Planned(Planned { update, measured, ballot, marks, metrics }.into()), clipped))
+                let (samples, clipped, measured) =
+                    (upload.samples(&mark_key), upload.clipped(), upload.into_measured());
+                Ok((
+                    Integers::Planned(Planned { update, measured, ballot, samples, metrics }.into()),
+                    clipped,
+                ))
             }
             Self::Rounded(noised) => {
                 Ok((Integers::Noised(noised.into()), Clipped { factor: 1.0, is_outlier: false }))
@@ -216,7 +213,7 @@ impl Source for Witness {
     fn mask(&self, rows: Range<usize>, bytes: &mut [u8]) -> io::Result<()> {
         match &self.integers {
             Integers::Planned(it) => {
-                self.body.mask(&it.rows(&self.body.format), [&it.marks, &it.metrics], rows, bytes);
+                self.body.mask(&it.rows(&self.body.format), [&it.samples, &it.metrics], rows, bytes);
                 return it.update.base.check_reads();
             }
             Integers::Noised(noised) => self.body.mask_noised(noised, rows, bytes),
@@ -237,28 +234,43 @@ impl Witness {
 impl Planned {
     /// All the integers that are committed to.
     fn rows<'a>(&'a self, format: &'a UploadFormat) -> impl Rows + 'a {
-        let upload = self.upload(format);
-        move |row: &Row, values: &mut [i64]| {
-            if Some(row.index) != format.ballot_row() {
-                return upload.read(row, values);
-            }
-            values.copy_from_slice(&self.ballot);
-            Ok(())
-        }
+        WithBallot { upload: self.upload(format), ballot_row: format.ballot_row(), ballot: self.ballot }
     }
 
     pub fn upload<'a>(&'a self, format: &'a UploadFormat) -> Upload<'a> {
-        let (encoding, contribution) = self.update.under(format);
-        encoding.resume(contribution, self.measured.clone())
+        planned(format).resume(self.update.contribution(), self.measured.clone())
+    }
+}
+
+struct WithBallot<'a> {
+    upload: Upload<'a>,
+    ballot_row: Option<usize>,
+    ballot: [i64; 2],
+}
+
+impl Rows for WithBallot<'_> {
+    fn read(&self, row: &Row, values: &mut [i64]) -> Result<(), Stopped> {
+        if Some(row.index) != self.ballot_row {
+            return self.upload.read(row, values);
+        }
+        values.copy_from_slice(&self.ballot);
+        Ok(())
+    }
+
+    fn read_narrow(&self, row: &Row, values: &mut [i32]) -> Result<(), Stopped> {
+        self.upload.read_narrow(row, values)
     }
 }
 
 impl PlannedUpdate {
-    pub fn under<'a>(&self, format: &'a UploadFormat) -> (&'a Encoding, Contribution<'_>) {
-        let encoding = format.planned().expect("an update without noise has a plan");
-        let trained = wardround_encoding::Trained { update: &self.trained.update, base: &self.base };
-        (encoding, Contribution { trained, sums: &self.trained.sums, weight: self.weight, seed: self.seed })
+    fn contribution(&self) -> Contribution<'_> {
+        let trained = wardround_encoding::Trained { update: &self.plain.ready().update, base: &self.base };
+        Contribution { trained, sums: &self.plain.trained.sums, weight: self.weight, seed: self.seed }
     }
+}
+
+fn planned(format: &UploadFormat) -> &Encoding {
+    format.planned().expect("an update without noise has a plan")
 }
 
 impl Rows for Rounded {

@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use wardround_disclosure::Team;
 use wardround_identity::{Digest, Name};
-use wardround_model::{Base, Trained, Update};
+use wardround_model::{Base, Update};
 use wardround_plan::Clipping;
 use wardround_protocol::{Invitation, MOST_SEALS, Member, UpdateId, Version};
 
 use crate::misbehaviour::require;
+use crate::plain::Plain;
 use crate::{Effect, Misbehaviour};
 
 /// The newest training that the site has been invited to since its boot.
@@ -41,7 +42,7 @@ pub(crate) struct Finished {
 
 #[derive(Clone)]
 pub(crate) enum Contents {
-    Plain(Arc<Trained>),
+    Plain(Arc<Plain>),
     Noised { update: Option<Arc<Update>>, delay: Duration },
 }
 

@@ -46,10 +46,10 @@ impl Forgery {
         };
 
         let body = Body::new(format, placement, &secrets).expect("the agent has masked with them");
-        let (marks, metrics) =
-            (encoded.marks(&secrets.mark_key()), vec![0; format.row(format.metrics_row()).len]);
+        let (samples, metrics) =
+            (encoded.samples(&secrets.mark_key()), vec![0; format.row(format.metrics_row()).len]);
         let [words, honest_words] =
-            [&masked as &dyn Rows, &encoded].map(|rows| body.words(rows, &marks, &metric_row(&metrics)));
+            [&masked as &dyn Rows, &encoded].map(|rows| body.words(rows, &samples, &metric_row(&metrics)));
         let upload = Upload { hash: Digest::of(&words), ..honest.clone() };
         let (obligation, seeds) =
             (format.obligation(&upload, placement.own.ring_index, dealing), body.seeds());

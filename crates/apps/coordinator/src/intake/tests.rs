@@ -79,7 +79,7 @@ fn format() -> Arc<UploadFormat> {
     let study = "name = 'a'\nmodel = 'model'\nrounds = 1\ninvite = 6\nquorum = 4\nexpected_training_s = 1\n\
                  max_abs_update = 4.0\nmax_samples = 10";
     let model = zeros(3_500_001);
-    define(study, &model, Time(0)).charter.first_format(model.layout(), 6).unwrap().into()
+    define(study, &model, Time(0)).charter.usual_format(model.layout(), 6).unwrap().into()
 }
 
 /// Random words, and then commitments that are all the site's number.

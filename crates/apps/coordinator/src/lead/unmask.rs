@@ -1,6 +1,6 @@
 //! Opens a sealed round's sum in two passes: first its size reports, and then, if they allow it, its updates.
 //!
-//! The leader takes the last rows itself, which are the size reports, the move marks and the metrics. The replicas share
+//! The leader takes the last rows itself, which are the size reports, the samples and the metrics. The replicas share
 //! the rows of values. All of them add up their rows while the holders answer.
 //!
 //! A row that does not open its commitments may be a site's fault, a wrap, or a bit that flipped in the node that checked
@@ -19,6 +19,7 @@ use wardround_net::blocking;
 use wardround_proofs::SumError;
 use wardround_protocol::{RoundId, UploadFormat};
 use wardround_secagg::Pass;
+use wardround_words::Words;
 
 use crate::config::sum_tap::SumPlace;
 use crate::intake::relay::evidence::uncommitted_rows;
@@ -51,8 +52,6 @@ struct Attempts {
 /// The rows after the values, unmasked, of a sum that its size reports allowed to be opened.
 struct LastRows {
     sum: Gathered,
-    /// The move marks and the metrics, added up and unmasked a second time. No commitment would show a flipped bit in them.
-    again: Vec<u8>,
     reviewed: Reviewed,
     shares: Arc<Shares>,
 }
@@ -147,7 +146,7 @@ impl Unmasker {
         .await
     }
 
-    /// Reviews the size reports, and has the log begin the second pass.
+    /// Reviews the size reports, has the log begin the second pass, and reviews the samples.
     async fn open_last_rows(
         &self,
         term: u64,
@@ -157,6 +156,7 @@ impl Unmasker {
     ) -> Result<LastRows, Failure> {
         let format = sum.format.clone();
         let rows = format.last_rows();
+        // No commitment would show a flipped bit in these, so they are added up and unmasked a second time.
         let uncommitted = uncommitted_rows(&format);
         let (mut last, again, first_pass) = tokio::try_join!(
             sum.gather(rows, attempt),
@@ -181,14 +181,30 @@ impl Unmasker {
         last.words = sum.take_off(&shares, last.rows.clone(), last.words).await;
         self.parts.node.intake.tap.show(SumPlace::LastRows, &mut last.words);
         let again = sum.take_off(&shares, uncommitted, again).await;
-        Ok(LastRows { sum: last, again, reviewed, shares })
+        let format = sum.format.clone();
+        blocking(move || {
+            if last.words[place_of(&format, last.rows.start, uncommitted_rows(&format))] != again {
+                return Err(Failure::Node("its metrics or samples came out differently twice".into()));
+            }
+            shares.unmasking.review_samples(
+                &format,
+                &reviewed,
+                &words_of(&format, &last, format.samples_row()),
+            )?;
+            Ok(LastRows { sum: last, reviewed, shares })
+        })
+        .await
     }
+}
+
+fn words_of(format: &UploadFormat, last: &Gathered, row: usize) -> Words {
+    format.words(row, &last.words[place_of(format, last.rows.start, row..row + 1)])
 }
 
 /// Judges the sum, if every part has opened its commitments.
 fn judge(
     format: &UploadFormat,
-    LastRows { sum: last, again, reviewed, shares }: LastRows,
+    LastRows { sum: last, reviewed, shares }: LastRows,
     parts: &[Done],
     base: &Base,
 ) -> Result<(Approved, Recipe, Figures), Setback> {
@@ -226,13 +242,17 @@ fn judge(
     }
     let checked = last.total.checked_sum(ranges);
     let checked = checked.ok_or_else(|| Failure::Node("the replicas have checked other sums".into()))?;
-    if last.words[place_of(format, last.rows.start, uncommitted_rows(format))] != again {
-        return Err(Failure::Node("its metrics or move marks came out differently twice".into()).into());
-    }
-    let [marks, metrics] = [format.marks_row(), format.metrics_row()]
-        .map(|row| format.words(row, &last.words[place_of(format, last.rows.start, row..row + 1)]));
+    let [samples, metrics] =
+        [format.samples_row(), format.metrics_row()].map(|row| words_of(format, &last, row));
     let vote = ballots.and_then(|checked| shares.unmasking.vote(format, &checked));
-    let sum = Sum { checked, figures: &figures, marks: &marks, metrics: &metrics, vote };
+    let sum = Sum {
+        checked,
+        figures: &figures,
+        layout: base.step.averaged().layout(),
+        samples: &samples,
+        metrics: &metrics,
+        vote,
+    };
     let approved = base.with_weights(|weights| shares.unmasking.judge(format, &reviewed, sum, weights))??;
     let errors = shares.unmasking.settings.compact_steps.then_some(&approved.download_errors[..]);
     let recipe = base.step.recipe(&approved.rounding, errors);

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use tracing::debug;
-use wardround_encoding::Mean;
+use wardround_encoding::{IdleRows, Mean};
 use wardround_identity::Digest;
 use wardround_ledger::Failure;
 use wardround_model::{Figures, Recipe, Slice, StepError, Stored};
@@ -218,7 +218,7 @@ impl CheckedPart {
         recipe: Arc<Recipe>,
         skipped: usize,
     ) -> BoxStream<'static, Result<Slice, StepError>> {
-        self.for_each_slice(skipped, SLICES_AT_ONCE, move |part, mean, strips| {
+        self.for_each_slice(skipped, SLICES_AT_ONCE, IdleRows::Cleared, move |part, mean, strips| {
             let slice = part.base.step.take(&recipe, mean, strips, &mut part.base.parent())?;
             Ok(Slice { bytes: part.tap.pass(SumPlace::Step, slice.bytes), ..slice })
         })
@@ -226,7 +226,7 @@ impl CheckedPart {
 
     async fn measure(self: &Arc<Self>) -> Result<Figures, StepError> {
         let mut all = Figures::default();
-        let mut each = self.for_each_slice(0, PIECES_AT_ONCE, |part, mean, strips| {
+        let mut each = self.for_each_slice(0, PIECES_AT_ONCE, IdleRows::Kept, |part, mean, strips| {
             part.base.step.measure(mean, strips, &mut part.base.parent())
         });
         while let Some(figures) = each.try_next().await? {
@@ -240,22 +240,24 @@ impl CheckedPart {
         self: &Arc<Self>,
         skipped: usize,
         at_once: usize,
+        idle_rows: IdleRows,
         work: impl Fn(&Self, &dyn Mean, Range<usize>) -> T + Clone + Send + 'static,
     ) -> BoxStream<'static, T> {
         let values = if is_simulated() { SIMULATED_SLICE_VALUES } else { SLICE_VALUES };
-        let (part, count) = (self.clone(), values.div_ceil(self.format.layout().columns()));
-        let start = move |first: usize| {
-            let (strips, part, work) =
-                (first..part.strips.end.min(first + count), part.clone(), work.clone());
+        let (part, slices) = (self.clone(), self.format.split_strips(self.strips.clone(), values));
+        let start = move |strips: Range<usize>| {
+            let (part, work) = (part.clone(), work.clone());
             blocking(move || match (&part.sum, part.format.encoder()) {
-                (Sum::Rows(sum), Encoder::Planned(it)) => work(&part, &it.mean(part.counted, sum), strips),
+                (Sum::Rows(sum), Encoder::Planned(it)) => {
+                    work(&part, &it.mean(part.counted, sum, idle_rows), strips)
+                }
                 (Sum::Unrotated(sum), Encoder::Noised(it, _)) => {
                     work(&part, &it.mean(part.counted.sites, sum), strips)
                 }
                 _ => unreachable!("the sum was made for this format"),
             })
         };
-        stream::iter(self.strips.clone().step_by(count).skip(skipped)).map(start).buffered(at_once).boxed()
+        stream::iter(slices).skip(skipped).map(start).buffered(at_once).boxed()
     }
 }
 

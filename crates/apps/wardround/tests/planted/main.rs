@@ -61,7 +61,7 @@ fn encoded(trial: &Trial, site: usize) -> Vec<u8> {
     let charter: Signed<Charter> =
         serde_json::from_slice(&fs::read(trial.alliance.charter_file()).unwrap()).unwrap();
     let base = zeros(plants::PARAMETERS);
-    let format = charter.body.first_format(base.layout(), SITES as u32).unwrap();
+    let format = charter.body.usual_format(base.layout(), SITES as u32).unwrap();
     let trained = Trained { update: &Update::from_flat(base.layout(), &plants::update(site)), base: &base };
     let upload =
         format.planned().unwrap().encode(Contribution { trained, sums: &[], weight: 1, seed: 0 }).unwrap();

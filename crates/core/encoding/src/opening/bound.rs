@@ -2,7 +2,7 @@
 //! they show one it is *tight*: just the signed factor above the rest of the sites.
 
 use wardround_plan::classes::{Class, TOP_CLASS};
-use wardround_plan::{ClipNorm, Outliers, RepeatCause};
+use wardround_plan::{ClipNorm, Clipping, Outliers, RepeatCause};
 
 use super::{Opening, Repeat};
 
@@ -25,7 +25,8 @@ impl Opening<'_> {
             .filter(is_too_wide)
             .filter(|_| !(outliers.is_settled || old.is_fixed))?;
         let mut next = self.forecast.clone();
-        (next.plan.clipping.bound, next.plan.has_safe_widths) = (Some(bound), true);
+        next.plan.clipping.bound = Some(bound);
+        next.note_new_bound();
         next.outliers = Outliers { tight_versions: TIGHT_VERSIONS, is_settled: true, ..outliers };
         Some(Repeat {
             cause: if old.bound.is_none() { RepeatCause::NoBound } else { RepeatCause::Outlier },
@@ -45,6 +46,7 @@ impl Opening<'_> {
         }
         let cause = if has_no_median {
             next.plan.clipping.median = Some(self.histogram.median());
+            next.note_new_bound();
             RepeatCause::NoMedian
         } else if next.plan.clipping.is_fixed {
             RepeatCause::BoundsFixed
@@ -54,7 +56,8 @@ impl Opening<'_> {
             if self.bound_for_outliers().is_some() {
                 next.outliers.tight_versions = TIGHT_VERSIONS;
             }
-            (next.plan.clipping.bound, next.plan.has_safe_widths) = (self.next_bound(next.outliers), true);
+            next.plan.clipping.bound = self.next_bound(next.outliers);
+            next.note_new_bound();
             RepeatCause::UpdatesGrew
         };
         Some(Repeat { cause, next })
@@ -81,8 +84,20 @@ impl Opening<'_> {
         }
     }
 
+    /// The clipping of the version after this sum's.
+    pub(super) fn next_clipping(&self, outliers: Outliers) -> Clipping {
+        let clip_norm = self.encoding.terms.clip_norm;
+        // A median of next to zero would clip the next step to nothing, as after a warm-up that began at a learning rate of zero.
+        let has_no_floor = matches!(clip_norm, ClipNorm::Median { floor: 0.0, .. });
+        Clipping {
+            bound: if clip_norm == ClipNorm::Outliers { self.next_bound(outliers) } else { None },
+            median: Some(self.histogram.median()).filter(|median| median.class > 1 || !has_no_floor),
+            is_fixed: false,
+        }
+    }
+
     /// The bound that suits these reports.
-    pub(super) fn next_bound(&self, outliers: Outliers) -> Option<Class> {
+    fn next_bound(&self, outliers: Outliers) -> Option<Class> {
         let tight = self.tight_bound(outliers).filter(|_| outliers.tight_versions > 0);
         tight.or_else(|| self.histogram.wide_bound(self.forecast.plan.clipping))
     }

@@ -4,22 +4,16 @@ use std::fmt;
 use std::ops::Range;
 
 use multiversion::multiversion;
-use wardround_plan::{LIFT, PieceSize, Weights};
-use wardround_proofs::{Row, Rows, Stopped};
+use wardround_plan::{LIFT, PieceSize, Weights, power_of_two};
+use wardround_proofs::{Layout, Row, Rows, Stopped};
 
 use super::Opening;
 use crate::encoding::Encoding;
 use crate::floats::{greater, lesser, peak, squares};
-use crate::grid::place_of_digit;
+use crate::grid::{DIGIT_BITS, Role};
 use crate::mean::Mean;
-use crate::placement::Piece;
-
-/// A tensor or a named sum, by its index in the terms.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Array {
-    Tensor(usize),
-    Sum(usize),
-}
+use crate::placement::{Reader, Stretch};
+use crate::turning::IdleRows;
 
 /// A whole sum, decoded.
 #[derive(Clone, PartialEq)]
@@ -30,176 +24,209 @@ pub struct Decoded {
     pub sizes: Vec<PieceSize>,
 }
 
+/// What one of the [mean's strips](Mean) holds. They come in this order.
+enum Strip {
+    /// The piece that has this array.
+    Piece(usize),
+    /// A row of the first digits of arrays without pieces.
+    Row(Row),
+    /// Elements of a tensor that are not sent.
+    Zeros(usize, Range<usize>),
+    /// With named sums, the last has the number of sites.
+    Sites,
+}
+
 impl Opening<'_> {
-    /// Decodes the values whose first digits are in this row of `sum`. `take` gets each run of them, with its array and the
-    /// index of its first element there. Rows are independent, except that further digits are read from their own rows.
-    ///
-    /// Returns what [`Self::judge`] needs to know of the row. A fixed tensor is in no row, and its mean is zero.
-    pub fn decode(
-        &self,
-        sum: &dyn Rows,
-        row: &Row,
-        mut take: impl FnMut(Array, usize, &[f64]),
-    ) -> Result<Vec<PieceSize>, Stopped> {
-        self.decoder().decode(sum, row, &mut take)
-    }
-
-    /// Decodes every row into memory, which takes 8 bytes for each value.
+    /// Decodes the whole mean into memory, which takes 8 bytes for each value.
     pub fn decode_all(&self, sum: &dyn Rows) -> Result<Decoded, Stopped> {
-        self.decoder().decode_all(sum)
-    }
-
-    /// For each tensor, the most by which rounding to its unit can move one element of the mean.
-    pub fn most_rounding(&self) -> Vec<f64> {
-        let grids = &self.encoding.grids.arrays[..self.encoding.terms.tensors.len()];
-        grids
-            .iter()
-            .map(|it| f64::from(self.counted.sites) * it.finest_unit() / self.share() / LIFT)
-            .collect()
-    }
-
-    fn decoder(&self) -> Decoder<'_> {
-        self.encoding.decoder(self.counted)
+        self.encoding.decoder(self.counted, sum, IdleRows::Cleared).decode_all()
     }
 }
 
 impl Encoding {
-    /// The number of the [mean's strips](Mean). Each row of first digits is one, and the zeros of the fixed tensors follow.
-    /// With named sums, the last has the number of sites.
+    /// The number of the [mean's strips](Mean).
     pub fn strips(&self) -> usize {
-        self.placement.first_digit_rows()
-            + self.fixed_runs().count()
+        let placement = &self.placement;
+        placement.sent.len()
+            + placement.other_rows.len()
+            + self.zeros.len()
             + usize::from(!self.terms.sums.is_empty())
     }
 
+    /// Cuts `strips` into consecutive ranges. Each is the shortest that has `about_values`, and the last takes what is left.
+    pub fn split_strips(&self, strips: Range<usize>, about_values: usize) -> Vec<Range<usize>> {
+        let (mut ranges, mut start, mut values) = (Vec::new(), strips.start, 0);
+        for index in strips.clone() {
+            values += match self.strip(index) {
+                Some(Strip::Piece(array)) => self.grids.arrays[array].len,
+                Some(Strip::Row(row)) => row.len,
+                Some(Strip::Zeros(_, elements)) => elements.len(),
+                Some(Strip::Sites) | None => 0,
+            };
+            if values >= about_values || index + 1 == strips.end {
+                ranges.push(start..index + 1);
+                (start, values) = (index + 1, 0);
+            }
+        }
+        ranges
+    }
+
     /// The rows of a sum that these strips are decoded from: those of their first digits, and those of their further digits.
+    /// Two pieces can share a row.
     pub fn rows_of(&self, strips: Range<usize>) -> [Range<usize>; 2] {
-        let end = self.placement.first_digit_rows();
-        let rows = strips.start.min(end)..strips.end.min(end);
-        [rows.clone(), self.placement.further_digit_rows(rows, &self.grids.arrays)]
+        let stretches = strips.filter_map(|index| self.strip(index)).flat_map(|strip| match strip {
+            Strip::Piece(array) => {
+                vec![Stretch { array, is_further: false, integers: 0..self.grids.arrays[array].len }]
+            }
+            Strip::Row(row) => self.placement.stretches(&row).collect(),
+            Strip::Zeros(..) | Strip::Sites => Vec::new(),
+        });
+        self.placement.rows_of(stretches, &self.grids.arrays)
     }
 
     /// The weighted mean in a checked `sum` of the `counted` sites. Any named sums follow the tensors, as if they were
     /// further ones, and after them comes the number of sites.
-    pub fn mean<'a>(&'a self, counted: Weights, sum: &'a dyn Rows) -> impl Mean + use<'a> {
-        let (decoder, rows) = (self.decoder(counted), self.placement.first_digit_rows());
-        let (tensors, sums) = (self.terms.tensors.len(), self.terms.sums.len());
-        move |strip: usize, take: &mut dyn FnMut(usize, usize, &[f64])| {
-            let Some(fixed) = strip.checked_sub(rows) else {
-                return decoder.decode(
-                    sum,
-                    &self.layout().row(strip),
-                    &mut |array, first, values| match array {
-                        Array::Tensor(tensor) => take(tensor, first, values),
-                        Array::Sum(sum) => take(tensors + sum, first, values),
-                    },
-                );
-            };
-            match self.fixed_runs().nth(fixed) {
-                Some((tensor, elements)) => take(tensor, elements.start, &vec![0.0; elements.len()]),
-                None if strip < self.strips() => take(tensors + sums, 0, &[counted.sites.into()]),
-                None => return Err(Stopped),
-            }
-            Ok(Vec::new())
-        }
+    pub fn mean<'a>(
+        &'a self,
+        counted: Weights,
+        sum: &'a dyn Rows,
+        idle_rows: IdleRows,
+    ) -> impl Mean + use<'a> {
+        self.decoder(counted, sum, idle_rows)
     }
 
     /// The update that one site's unmasked integers stand for, honest or not. This is for checking a simulation, since nobody
     /// else ever has such integers.
     pub fn site_update(&self, integers: &dyn Rows, weight: u32) -> Result<Decoded, Stopped> {
-        Decoder { encoding: self, sites: None, share: self.cohort.share(weight.max(1).into()) }
-            .decode_all(integers)
+        Decoder { sites: None, ..self.decoder(Weights::of([weight]), integers, IdleRows::Kept) }.decode_all()
     }
 
-    fn decoder(&self, counted: Weights) -> Decoder<'_> {
-        Decoder { encoding: self, sites: Some(counted.sites), share: self.cohort.share(counted.total.max(1)) }
-    }
-
-    fn fixed_runs(&self) -> impl Iterator<Item = (usize, Range<usize>)> {
+    /// The elements that are in no row: those of fixed tensors, and of pieces without words.
+    pub(crate) fn unsent_elements(&self) -> Vec<(usize, Range<usize>)> {
         let fixed = self.terms.tensors.iter().enumerate().filter(|(_, extent)| extent.is_fixed());
-        fixed.flat_map(|(tensor, extent)| {
-            let (len, most) = (extent.len, wardround_proofs::Layout::MAX_COLUMNS);
+        let fixed = fixed.flat_map(|(tensor, extent)| {
+            let (len, most) = (extent.len, Layout::MAX_COLUMNS);
             (0..len).step_by(most).map(move |first| (tensor, first..len.min(first + most)))
-        })
+        });
+        let idle = self.cut.pieces().iter().zip(self.grids.pieces()).filter(|it| it.1.role == Role::Fixed);
+        fixed.chain(idle.map(|(it, _)| (it.tensor, it.first..it.first + it.elements))).collect()
+    }
+
+    fn strip(&self, index: usize) -> Option<Strip> {
+        let (sent, rows) = (&self.placement.sent, &self.placement.other_rows);
+        let Some(index) = index.checked_sub(sent.len()) else { return Some(Strip::Piece(sent[index])) };
+        let Some(index) = index.checked_sub(rows.len()) else {
+            return Some(Strip::Row(self.layout().row(rows.start + index)));
+        };
+        let zeros = self.zeros.get(index).map(|(tensor, elements)| Strip::Zeros(*tensor, elements.clone()));
+        zeros.or((index == self.zeros.len() && !self.terms.sums.is_empty()).then_some(Strip::Sites))
+    }
+
+    fn decoder<'a>(&'a self, counted: Weights, sum: &'a dyn Rows, idle_rows: IdleRows) -> Decoder<'a> {
+        let (sites, share) = (Some(counted.sites), self.cohort.share(counted.total.max(1)));
+        Decoder { encoding: self, sum, sites, share, idle_rows }
     }
 }
 
-struct Decoder<'a> {
-    encoding: &'a Encoding,
+pub(crate) struct Decoder<'a> {
+    pub encoding: &'a Encoding,
+    pub sum: &'a dyn Rows,
     /// The number of sites in the sum, if its values are to be held within their limits.
-    sites: Option<u32>,
+    pub sites: Option<u32>,
     /// Their share of the cohort's weight.
-    share: f64,
+    pub share: f64,
+    pub idle_rows: IdleRows,
+}
+
+impl Mean for Decoder<'_> {
+    fn read(
+        &self,
+        strip: usize,
+        take: &mut dyn FnMut(usize, usize, &[f64]),
+    ) -> Result<Vec<PieceSize>, Stopped> {
+        let Encoding { terms, grids, cut, .. } = self.encoding;
+        match self.encoding.strip(strip).ok_or(Stopped)? {
+            Strip::Piece(array) => {
+                let index = grids.piece_of(array).expect("it is a piece");
+                let tensor = cut.pieces()[index].tensor;
+                Ok(vec![self.turn_back(index, &mut |first, values| take(tensor, first, values))?])
+            }
+            Strip::Row(row) => self.decode(&row, take),
+            Strip::Zeros(tensor, elements) => {
+                take(tensor, elements.start, &vec![0.0; elements.len()]);
+                let size = PieceSize { tensor: tensor as u32, norm: 0.0, peak: 0.0 };
+                Ok(Vec::from_iter(terms.tensors[tensor].is_real().then_some(size)))
+            }
+            Strip::Sites => {
+                take(terms.tensors.len() + terms.sums.len(), 0, &[self.sites.unwrap_or(1).into()]);
+                Ok(Vec::new())
+            }
+        }
+    }
 }
 
 impl Decoder<'_> {
-    fn decode_all(&self, sum: &dyn Rows) -> Result<Decoded, Stopped> {
+    fn decode_all(&self) -> Result<Decoded, Stopped> {
         let terms = &self.encoding.terms;
-        let mut mean = Vec::from_iter(terms.tensors.iter().map(|it| vec![0.0; it.len]));
-        let (mut sums, mut sizes) =
-            (Vec::from_iter(terms.sums.iter().map(|it| vec![0.0; it.len])), Vec::new());
-        for row in self.encoding.layout().rows() {
-            sizes.extend(self.decode(sum, &row, &mut |array, first, values| {
-                let whole = match array {
-                    Array::Tensor(index) => &mut mean[index],
-                    Array::Sum(index) => &mut sums[index],
-                };
-                whole[first..][..values.len()].copy_from_slice(values);
+        let lens = terms.tensors.iter().map(|it| it.len).chain(terms.sums.iter().map(|it| it.len));
+        let (mut mean, mut sizes) = (Vec::from_iter(lens.map(|len| vec![0.0; len])), Vec::new());
+        for strip in 0..self.encoding.strips() {
+            sizes.extend(self.read(strip, &mut |array, first, values| {
+                if let Some(whole) = mean.get_mut(array) {
+                    whole[first..][..values.len()].copy_from_slice(values);
+                }
             })?);
         }
+        let sums = mean.split_off(terms.tensors.len());
         Ok(Decoded { mean, sums, sizes })
     }
 
+    /// Decodes the values whose first digits are in this row. Further digits are read from their own rows.
     fn decode(
         &self,
-        sum: &dyn Rows,
         row: &Row,
-        take: &mut dyn FnMut(Array, usize, &[f64]),
+        take: &mut dyn FnMut(usize, usize, &[f64]),
     ) -> Result<Vec<PieceSize>, Stopped> {
-        let mut pieces = self.encoding.placement.pieces(row).filter(|piece| !piece.is_further).peekable();
         let (terms, mut sizes) = (&self.encoding.terms, Vec::new());
-        if pieces.peek().is_none() {
-            return Ok(sizes);
-        }
-        let mut integers = vec![0; row.len];
-        sum.read(row, &mut integers)?;
+        let (mut integers, mut digits) = (vec![0; row.len], Reader::new(self.encoding.layout(), self.sum));
+        self.sum.read(row, &mut integers)?;
         let mut rest = &mut lift(integers)[..];
-        for piece in pieces {
-            let values = rest.split_off_mut(..piece.integers.len()).expect("a row holds its pieces");
-            self.add_further_digits(sum, &piece, values)?;
-            let unit = self.encoding.grids.arrays[piece.array].unit;
-            let array = if let Some(extent) = terms.tensors.get(piece.array) {
+        for Stretch { array, integers, .. } in self.encoding.placement.stretches(row) {
+            let values = rest.split_off_mut(..integers.len()).expect("a row holds its stretches");
+            self.add_further_digits(&mut digits, array, integers.start, LIFT, values)?;
+            let unit = self.encoding.grids.arrays[array].unit;
+            if let Some(extent) = terms.tensors.get(array) {
                 let limit = self.sites.map_or(f64::INFINITY, |_| extent.limit);
                 let (norm, peak) = scale_and_measure(values, unit / self.share, limit);
-                sizes.push(PieceSize { tensor: piece.array as u32, norm, peak });
-                Array::Tensor(piece.array)
+                sizes.push(PieceSize { tensor: array as u32, norm, peak });
             } else {
-                let index = piece.array - terms.tensors.len();
-                scale_and_measure(
-                    values,
-                    unit,
-                    self.sites.map_or(f64::INFINITY, f64::from) * terms.sums[index].limit,
-                );
-                Array::Sum(index)
-            };
-            take(array, piece.integers.start, values);
+                let limit = terms.sums[array - terms.tensors.len()].limit;
+                scale_and_measure(values, unit, self.sites.map_or(f64::INFINITY, f64::from) * limit);
+            }
+            take(array, integers.start, values);
         }
         Ok(sizes)
     }
 
-    /// The larger digits are added first, so that a carry cancels exactly.
-    fn add_further_digits(&self, sum: &dyn Rows, piece: &Piece, values: &mut [f64]) -> Result<(), Stopped> {
-        let (placement, depth) = (&self.encoding.placement, self.encoding.grids.arrays[piece.array].depth);
-        let start = placement.first_digits[piece.array] + (piece.integers.start * depth) as u64;
-        let (count, mut done, mut digits) = (values.len() * depth, 0, Vec::new());
-        while done < count {
-            let row = placement.row_of_digit(start + done as u64);
-            digits.resize(row.len, 0);
-            sum.read(&row, &mut digits)?;
-            let skipped = (start + done as u64 - row.first_value) as usize;
-            for &digit in digits[skipped..].iter().take(count - done) {
-                values[done / depth] += digit as f64 * place_of_digit(1 + done % depth);
-                done += 1;
+    /// Adds the further digits to an array's `values` from the index `first` on, in which 1 unit is `lift`. The larger digits
+    /// are added first, so that a carry cancels exactly.
+    pub(crate) fn add_further_digits(
+        &self,
+        reader: &mut Reader,
+        array: usize,
+        first: usize,
+        lift: f64,
+        values: &mut [f64],
+    ) -> Result<(), Stopped> {
+        let depth @ 1.. = self.encoding.grids.arrays[array].depth else { return Ok(()) };
+        let mut digits = vec![0.0; depth];
+        for (element, value) in (first..).zip(values) {
+            reader
+                .read(self.encoding.placement.first_digits[array] + (element * depth) as u64, &mut digits)?;
+            let mut place = lift;
+            for &digit in &digits {
+                place *= power_of_two(-DIGIT_BITS);
+                *value += digit * place;
             }
         }
         Ok(())
@@ -218,7 +245,7 @@ fn lift(integers: Vec<i64>) -> Vec<f64> {
 }
 
 /// Turns lifted units into values, and returns their lifted norm and peak. A proof bounds only a norm, so each value is held
-/// within `limit` here. The peak is taken before that, since the next words must hold it.
+/// within `limit` here.
 #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
 fn scale_and_measure(values: &mut [f64], unit: f64, limit: f64) -> (f64, f64) {
     let (peak, limit) = (peak(values) * unit, limit * LIFT);

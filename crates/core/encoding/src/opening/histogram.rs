@@ -60,11 +60,6 @@ impl Histogram {
         self.classes.get(sites as usize).copied().unwrap_or(0)
     }
 
-    /// The median's class among the sites that moved.
-    pub fn median_of_movers(&self) -> Class {
-        self.largest_without(self.above(0).saturating_sub(1) / 2)
-    }
-
     /// The median of all sites, if those of its class are spread evenly.
     pub fn median(&self) -> Median {
         let sites = self.classes.len() as u32;

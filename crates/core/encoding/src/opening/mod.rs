@@ -2,18 +2,16 @@
 
 mod bound;
 mod decode;
-mod forecast;
 mod histogram;
-mod sparing;
+mod pieces;
 mod verdict;
 
-pub use decode::{Array, Decoded};
-pub(crate) use forecast::HEADROOM;
+pub use decode::Decoded;
+pub(crate) use decode::Decoder;
 pub use verdict::Accepted;
 use wardround_plan::{Forecast, RepeatCause, Weights, is_lopsided};
 use wardround_proofs::Layout;
 
-use crate::absence;
 use crate::encoding::Encoding;
 use histogram::Histogram;
 
@@ -28,7 +26,7 @@ pub enum Review<'a> {
     Malformed,
 }
 
-/// The plan did not suit the updates. Abort the round, and have the sites train again.
+/// The plan did not suit the updates. Abort the round, and have the sites send them again.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Repeat {
     pub cause: RepeatCause,
@@ -51,8 +49,6 @@ pub struct Opening<'a> {
     forecast: Forecast,
     histogram: Histogram,
     counted: Weights,
-    /// By how many times the next sum may be smaller because heavy sites are absent.
-    likely_fall: f64,
 }
 
 impl Encoding {
@@ -80,7 +76,7 @@ impl Encoding {
         colluders: u32,
         resting: usize,
     ) -> Review<'_> {
-        assert_eq!(forecast.plan.tensors, self.plan.tensors, "the forecast is not that of this round");
+        assert_eq!(forecast.plan.words, self.plan.words, "the forecast is not that of this round");
         let tolerated = self.terms.clip_norm.outliers(colluders);
         let Some(histogram) = Histogram::read(reports, weights.len(), tolerated) else {
             return Review::Malformed;
@@ -88,9 +84,7 @@ impl Encoding {
         let counted = Weights::of(weights.iter().copied());
         let trainers = Vec::from_iter(weights.iter().copied().filter(|&weight| weight > 0));
         let histogram = histogram.without_smallest(weights.len() - trainers.len());
-        let likely_fall = absence::likely_fall(weights, self.cohort);
-        let mut opening =
-            Opening { encoding: self, forecast: forecast.clone(), histogram, counted, likely_fall };
+        let mut opening = Opening { encoding: self, forecast: forecast.clone(), histogram, counted };
         if let Some(repeat) = opening.repeat_for_clipping() {
             Review::Repeat(repeat)
         } else if let Some(exposure) = self.exposure(&trainers, opening.histogram.movers() as usize, resting)
@@ -98,8 +92,6 @@ impl Encoding {
             Review::KeepClosed(exposure)
         } else if let Some(repeat) = opening.repeat_for_outlier() {
             Review::Repeat(repeat)
-        } else if let Some(next) = opening.after_jump() {
-            Review::Repeat(Repeat { cause: RepeatCause::SizeJumped, next })
         } else {
             opening.forecast.plan.clipping.is_fixed |= opening.outliers() > 0;
             opening.forecast.outliers.is_settled = true;

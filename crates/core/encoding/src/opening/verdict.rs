@@ -1,11 +1,15 @@
 //! The verdict on an opened sum: whether each tensor's words were wide enough, and its unit fine enough.
 
 use wardround_plan::classes::root;
-use wardround_plan::{Forecast, LIFT, PieceSize, RepeatCause, Size, Span, Tensors, power_of_two};
+use wardround_plan::{self as plan, Forecast, LIFT, PieceSize, RepeatCause, Tensors, power_of_two};
 use wardround_words::Words;
 
 use super::{Opening, Repeat};
 use crate::budget::{self, error_in_units};
+use crate::grid::{DIGIT_BITS, Role};
+
+/// A tensor without pieces gets a further digit before it needs one, if its step may fall by less than this.
+const HEADROOM: f64 = 256.0;
 
 /// A mean that can be saved.
 #[derive(Clone, Debug, PartialEq)]
@@ -15,112 +19,196 @@ pub struct Accepted {
     /// For each tensor, the share of its step's norm by which [`compact::round`](crate::compact::round) may move it. It is 0
     /// for a tensor that must go as it is.
     pub download_errors: Vec<f64>,
+    /// The tensors whose steps may miss the precision, although no further attempt would help.
+    pub unresolved: Vec<usize>,
 }
 
 /// What a sum shows of one tensor that moved.
 pub(super) struct Finding {
-    pub is_too_coarse: bool,
-    /// The sum shows how large the step is.
-    pub is_measured: bool,
-    /// A high estimate of the mean's relative error.
-    error: f64,
-    pub needed: Span,
+    pub need: Need,
+    /// The further digits that suit such a step.
+    pub digits: u8,
+    pub download_error: f64,
+    /// By how many bits the optimizer's state calls for finer units than the mean does.
+    pub optimizer_bits: u8,
 }
 
-/// A tensor of which a sum shows nothing becomes this much finer, unless its floor comes first. In float32 it always does.
-const BLIND_REFINEMENT: f64 = power_of_two(-256);
+/// What would bring a tensor's step within the precision.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Need {
+    Nothing,
+    FinerUnits,
+    Digits,
+    /// Nothing that a plan can give.
+    Unresolved,
+}
 
 impl Opening<'_> {
-    /// What to do if the sum [may have wrapped](wardround_proofs::SumError::MayHaveWrapped). The next sum cannot, so a bad row
-    /// in that one has a culprit.
-    pub fn wrapped(&self) -> Repeat {
-        Repeat { cause: RepeatCause::Wrapped, next: self.after_wrap() }
+    /// Says from the sum of the [samples](crate::Upload::samples) whether the words hold the sum, and are fine enough. If they
+    /// are not, nobody needs to check them.
+    ///
+    /// # Panics
+    /// If there are not [as many](crate::Encoding::samples) as every upload has.
+    pub fn review_samples(&self, samples: &Words) -> Result<(), Repeat> {
+        self.read_samples(samples).map(|_| ())
     }
 
-    /// Judges a sum that opened its commitments. `sizes` is all that [`Self::decode`] returned, in the order of the rows.
-    /// `marks` is the sum of the move marks, and `base` is the model that the sites trained on.
+    /// Judges a sum that opened its commitments. `sizes` is what each strip of [the mean](crate::Encoding::mean) returned, in
+    /// order. `base` is the model that the sites trained on.
     ///
     /// An optimizer with a state can make a mean's error larger in its step. So `sensitivities` may give, for each tensor,
     /// the relative error of its step if the mean's errors had a root mean square of 1. It may be empty.
     ///
     /// # Panics
-    /// If there is not one mark for each tensor.
+    /// If samples or sizes are missing.
     pub fn judge(
         &self,
         sizes: &[PieceSize],
-        marks: &Words,
+        samples: &Words,
         base: &dyn Tensors,
         sensitivities: &[f64],
     ) -> Result<Accepted, Repeat> {
-        let (terms, grids, marks) = (&self.encoding.terms, &self.encoding.grids.arrays, marks.to_signed());
-        assert_eq!(marks.len(), terms.tensors.len(), "each tensor has a move mark");
-        let mut totals = vec![(0.0, 0.0); marks.len()];
-        for size in sizes {
-            if let Some((norm, peak)) = totals.get_mut(size.tensor as usize) {
-                (*norm, *peak) = (hypotenuse(*norm, size.norm), size.peak.max(*peak));
+        let (encoding, (marks, sampled)) = (self.encoding, self.read_samples(samples)?);
+        let (grids, cut) = (&encoding.grids, &encoding.cut);
+        let (of_pieces, of_others) = sizes.split_at(encoding.placement.sent.len());
+        let (mut levels, mut norms) = (vec![0.0; sampled.len()], vec![0.0; marks.len()]);
+        for (&array, size) in encoding.placement.sent.iter().zip(of_pieces) {
+            levels[grids.piece_of(array).expect("it is a piece")] =
+                size.norm / LIFT / root(grids.arrays[array].len);
+        }
+        for size in of_others {
+            if let Some(norm) = norms.get_mut(size.tensor as usize) {
+                *norm = hypotenuse(*norm, size.norm);
             }
         }
-        let examine = |(tensor, (norm, peak)): (usize, (f64, f64))| {
-            let has_moved = grids[tensor].role.is_real() && (marks[tensor] != 0 || peak > 0.0);
-            let sensitivity = sensitivities.get(tensor).copied().unwrap_or(0.0);
-            has_moved.then(|| self.examine(tensor, norm, peak, sensitivity, base))
+
+        let sensitivity = |tensor: usize| sensitivities.get(tensor).copied().unwrap_or(0.0);
+        let examine = |(tensor, norm): (usize, f64)| {
+            let has_moved = grids.arrays[tensor].role == Role::Wide && (marks[tensor] != 0 || norm > 0.0);
+            has_moved.then(|| self.examine(tensor, norm, sensitivity(tensor), base))
         };
-        let findings = Vec::from_iter(totals.into_iter().enumerate().map(examine));
-        if findings.iter().flatten().any(|finding| finding.is_too_coarse) {
-            return Err(Repeat {
-                cause: RepeatCause::TooCoarse,
-                next: self.after_coarse_sum(&findings, base),
-            });
+        let mut findings = Vec::from_iter(norms.into_iter().enumerate().map(examine));
+        for (tensor, own) in cut.tensors() {
+            findings[tensor] = self.examine_pieces(own, [&sampled, &levels], sensitivity(tensor), base);
         }
-        let left = |(tensor, finding): (usize, &Option<Finding>)| match finding {
-            _ if !grids[tensor].role.is_forecast() => 0.0,
-            Some(finding) => budget::left_for_download(terms, finding.error),
-            None => budget::left_for_download(terms, 0.0),
+        let optimizer_bits = findings.iter().flatten().map(|it| it.optimizer_bits).max().unwrap_or(0);
+        let needing = |need: Need| {
+            Vec::from_iter(
+                (0..findings.len()).filter(|&it| findings[it].as_ref().is_some_and(|it| it.need == need)),
+            )
         };
-        let download_errors = findings.iter().enumerate().map(left).collect();
-        Ok(Accepted { next: self.after_saving(&findings, base), download_errors })
+        let (mut next, needs_digits) = (self.forecast.clone(), !needing(Need::Digits).is_empty());
+        if needs_digits || !needing(Need::FinerUnits).is_empty() {
+            next.planner.optimizer_bits = optimizer_bits.max(next.planner.optimizer_bits);
+            next.note_misfit(self.shown(&levels, next.planner.optimizer_bits));
+            if needs_digits {
+                next.note_digits(self.more_digits(&findings));
+            }
+            return Err(Repeat { cause: RepeatCause::Misfit, next });
+        }
+
+        // The optimizer's need swings from version to version, so it is given up only by one bit at a time.
+        next.planner.optimizer_bits = optimizer_bits.max(next.planner.optimizer_bits.saturating_sub(1));
+        let shown = self.shown(&levels, next.planner.optimizer_bits);
+        next.note_saving(shown, self.next_digits(&findings), self.misses_forecast(&sampled));
+        next.outliers = self.outliers_after_saving();
+        next.plan.clipping = self.next_clipping(next.outliers);
+        let download_error = |(tensor, finding): (usize, &Option<Finding>)| match finding {
+            Some(finding) => finding.download_error,
+            None if grids.arrays[tensor].role == Role::Turned => {
+                budget::left_for_download(&encoding.terms, 0.0)
+            }
+            None => 0.0,
+        };
+        let download_errors = findings.iter().enumerate().map(download_error).collect();
+        Ok(Accepted { next, download_errors, unresolved: needing(Need::Unresolved) })
     }
 
-    /// A bound on the lifted norm of the rounding errors in a tensor's mean.
-    pub(super) fn rounding_error(&self, tensor: usize) -> f64 {
-        let grid = &self.encoding.grids.arrays[tensor];
-        grid.finest_unit() * error_in_units(self.counted.sites, grid.len) / self.share()
+    /// For each tensor without pieces, the most by which rounding to its unit can move one element of the mean.
+    pub fn most_rounding(&self) -> Vec<f64> {
+        let grids = &self.encoding.grids.arrays[..self.encoding.terms.tensors.len()];
+        grids
+            .iter()
+            .map(|it| f64::from(self.counted.sites) * it.finest_unit() / self.share() / LIFT)
+            .collect()
     }
 
-    fn examine(&self, tensor: usize, norm: f64, peak: f64, sensitivity: f64, base: &dyn Tensors) -> Finding {
+    /// The move marks, and the sampled level of each piece if the words suit those.
+    fn read_samples(&self, samples: &Words) -> Result<(Vec<i64>, Vec<f64>), Repeat> {
+        assert_eq!(samples.len(), self.encoding.samples(), "every upload has as many samples");
+        let mut marks = samples.to_signed();
+        let sampled = self.sampled_levels(&marks.split_off(self.encoding.terms.tensors.len()));
+        if self.fits(self.encoding.grids.pieces(), &sampled) {
+            return Ok((marks, sampled));
+        }
+        let mut next = self.forecast.clone();
+        next.note_misfit(self.shown(&sampled, next.planner.optimizer_bits));
+        let has_words = self.encoding.plan.words != plan::Words::Samples;
+        Err(Repeat { cause: if has_words { RepeatCause::Misfit } else { RepeatCause::NoLevels }, next })
+    }
+
+    /// Examines a tensor without pieces, whose mean has this lifted norm.
+    fn examine(&self, tensor: usize, norm: f64, sensitivity: f64, base: &dyn Tensors) -> Finding {
         let (terms, grid) = (&self.encoding.terms, &self.encoding.grids.arrays[tensor]);
-        let error = self.rounding_error(tensor);
-        let most_in_one = f64::from(self.counted.sites) * grid.finest_unit() / self.share();
+        let in_units = error_in_units(self.counted.sites, grid.len) / self.share();
+        let (error, without_digits) = (grid.finest_unit() * in_units, grid.unit * LIFT * in_units);
         let for_optimizer = budget::in_step(terms) * root(grid.len) * LIFT / sensitivity.abs();
-        let tolerated_at = |signal: f64| (budget::in_mean(terms) * signal).min(for_optimizer);
-
-        let signal = (norm - error).max(0.0);
+        let mut tolerated = (budget::in_mean(terms) * (norm - error).max(0.0)).min(for_optimizer);
         // Most steps are far above their rounding, and then the model need not be read.
-        let floor = if error > tolerated_at(signal) {
-            budget::floor(&terms.tensors[tensor], base, tensor)
-        } else {
-            0.0
+        if HEADROOM * without_digits > tolerated {
+            tolerated = tolerated.max(budget::floor(&terms.tensors[tensor], base, tensor));
+        }
+        let need = match error > tolerated {
+            false => Need::Nothing,
+            true if grid.is_deepest => Need::Unresolved,
+            true => Need::Digits,
         };
-        let is_too_coarse = error > tolerated_at(signal).max(floor) && !grid.is_deepest;
-        let measured = match norm {
-            _ if signal > error => Some(signal),
-            // The sum is mostly rounding. A value rounds to 1 as often as it is a share of 1, so the squares show its size.
-            norm if grid.role.is_forecast() && norm > 2.0 * most_in_one => {
-                Some(norm * (norm / most_in_one) / root(grid.len))
-            }
-            _ => None,
-        };
-        let likely_signal = measured.unwrap_or(error * BLIND_REFINEMENT);
-        let needed = Span {
-            // The next verdict takes the whole tolerated error off the norm that it sees.
-            error: Size::at_most(
-                tolerated_at(likely_signal / (1.0 + budget::in_mean(terms))).max(floor) * self.share(),
-            ),
-            // The next sum may count the whole cohort.
-            peak: Size::at_least(peak + most_in_one),
-        };
-        Finding { is_too_coarse, is_measured: measured.is_some(), error: error / signal, needed }
+        Finding {
+            need,
+            digits: digits_for(without_digits, tolerated / HEADROOM),
+            download_error: 0.0,
+            optimizer_bits: 0,
+        }
     }
+
+    /// The first time in a version, each tensor gets what this sum needed. A hostile site could pick another tensor for each
+    /// attempt, so the second time those without pieces get all the digits that a site accepts.
+    fn more_digits(&self, findings: &[Option<Finding>]) -> Vec<u8> {
+        self.digits(findings, |tensor, finding, before| match self.encoding.grids.arrays[tensor].role {
+            Role::Wide if self.forecast.planner.has_deepened() => u8::MAX,
+            _ => finding.filter(|it| it.need != Need::FinerUnits).map_or(0, |it| it.digits).max(before),
+        })
+    }
+
+    fn next_digits(&self, findings: &[Option<Finding>]) -> Vec<u8> {
+        let keeps_digits = self.forecast.planner.keeps_digits();
+        self.digits(findings, |_, finding, before| {
+            finding.map_or(if keeps_digits { before } else { 0 }, |it| it.digits)
+        })
+    }
+
+    /// A plan's digits. `choose` gets each tensor, its finding if it moved, and its digits in this attempt's plan.
+    fn digits(
+        &self,
+        findings: &[Option<Finding>],
+        choose: impl Fn(usize, Option<&Finding>, u8) -> u8,
+    ) -> Vec<u8> {
+        let of_tensor = |(tensor, finding): (usize, &Option<Finding>)| {
+            choose(tensor, finding.as_ref(), self.encoding.plan.digits_of(tensor) as u8)
+        };
+        let mut digits = Vec::from_iter(findings.iter().enumerate().map(of_tensor));
+        digits.truncate(digits.iter().rposition(|&it| it > 0).map_or(0, |last| last + 1));
+        digits
+    }
+}
+
+/// How many further digits bring an `error` down to the `wanted` one.
+pub(super) fn digits_for(mut error: f64, wanted: f64) -> u8 {
+    let mut digits = 0;
+    while error > wanted {
+        (error, digits) = (error * power_of_two(-DIGIT_BITS), digits + 1);
+    }
+    digits
 }
 
 /// `sqrt(a² + b²)` for lifted sizes. `f64::hypot` differs between platforms.

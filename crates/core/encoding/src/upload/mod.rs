@@ -1,27 +1,27 @@
-//! A site's side: check an update, choose its noise, clip it and report its size. Its rows are then made on demand.
+//! A site's side: prepare an update once, and then clip it and report its size for each attempt. Its rows are made on demand.
 
+mod pieces;
+mod prepared;
 mod rows;
 
 use std::fmt;
 use std::sync::Arc;
 
-use multiversion::multiversion;
-use wardround_plan::LIFT;
+pub(crate) use prepared::Measure;
+pub use prepared::{Prepared, Surveyed};
 use wardround_plan::classes::Class;
 use wardround_words::{Stream, Width, Words};
 use zeroize::Zeroizing;
 
 use crate::encoding::Encoding;
 use crate::error::UpdateError;
-use crate::floats::{peak, squares};
-use crate::grid::place_of_digit;
-use crate::noise::{self, Noise, Sizes};
-use crate::rounding::{Random, offset_of, random_words, stream_of};
-use crate::scan::{Chunk, Trained};
-use crate::survey::Survey;
+use crate::floats::peak;
+use crate::grid::Role;
+use crate::rounding::stream_of;
+use crate::scan::Trained;
 
-/// The width of a [move mark](Upload::marks).
-pub const MARK_WIDTH: Width = Width::new(32).unwrap();
+/// The width of the [samples](Upload::samples).
+pub const SAMPLE_WIDTH: Width = Width::new(64).unwrap();
 
 /// What one site brings to a round.
 #[derive(Clone, Copy)]
@@ -30,28 +30,27 @@ pub struct Contribution<'a> {
     /// The values of each named sum.
     pub sums: &'a [Vec<f64>],
     pub weight: u32,
-    /// It need not be secret, but it must differ between the sites of a round, or the rounding errors of equal updates would
-    /// add up instead of cancelling.
+    /// See [`Encoding::survey`].
     pub seed: u32,
 }
 
-/// One site's integers, as [`Rows`](wardround_proofs::Rows). It holds a few numbers for each tensor, and works out a row
-/// whenever it is asked. The same contribution and encoding always give the same integers.
+/// One site's integers, as [`Rows`](wardround_proofs::Rows). It works out a row whenever it is asked.
+/// The same contribution and encoding always give the same integers.
 pub struct Upload<'a> {
     encoding: &'a Encoding,
     contribution: Contribution<'a>,
     measured: Arc<Measured>,
 }
 
-/// All that [`Encoding::encode`] learned by reading an update. It borrows nothing, and is as secret as the update.
+/// A prepared update, with how one attempt scales and rounds it. It borrows nothing, and is as secret as the update.
 pub struct Measured {
-    tensors: Vec<Prepared>,
-    /// The words of the format noise, with a row for each tensor.
-    noise_words: Stream,
-    /// The words of the rounding, with a row for each tensor.
+    prepared: Arc<Prepared>,
+    /// The words of the rounding, with a row for each array, and then one for each piece's samples.
     rounding_words: Stream,
     /// The same for the named sums. Those may be random, and must not change how a tensor is rounded.
     sum_words: Stream,
+    /// The site's share of the cohort's weight.
+    share: f64,
     class: Class,
     clipped: Clipped,
 }
@@ -68,70 +67,34 @@ pub struct Clipped {
     pub is_outlier: bool,
 }
 
-#[derive(Clone, Copy)]
-struct Prepared {
-    noise: Noise,
-    /// The units in 1 of the update, after weighting and clipping. It is 0 if the tensor did not move.
-    scale: f64,
-    /// The element that is rounded away from zero, so that not all are rounded to it.
-    forced: Option<usize>,
-}
-
 impl Encoding {
-    /// Prepares a site's upload. It reads the update twice, on all cores if it is large. Its work does not depend on the values.
+    /// [Prepares a copy](Self::prepare_copy) of an update, and makes its upload.
     pub fn encode<'a>(&'a self, contribution: Contribution<'a>) -> Result<Upload<'a>, UpdateError> {
-        let Contribution { trained, weight, .. } = contribution;
-        let (extents, heaviest) = (&self.terms.tensors, self.cohort.heaviest);
+        self.upload(contribution, self.prepare_copy(contribution.trained, contribution.seed)?.into())
+    }
+
+    /// A site's upload in this attempt. `prepared` is that of the very same update, from any attempt with this rotation.
+    pub fn upload<'a>(
+        &'a self,
+        contribution: Contribution<'a>,
+        prepared: Arc<Prepared>,
+    ) -> Result<Upload<'a>, UpdateError> {
+        let (weight, heaviest) = (contribution.weight, self.cohort.heaviest);
         if weight > heaviest {
             return Err(UpdateError::Weight { weight, heaviest });
         }
-        let (mut hasher, surveys) = Survey::of_update(&self.terms, trained, contribution.seed)?;
-        let noise_words = stream_of(&hasher);
-        self.hash_units(weight, &mut hasher);
+        let (mut hasher, share) = (prepared.surveyed.hasher.clone(), self.cohort.share(weight.into()));
+        self.hash_units(share, &mut hasher);
         let rounding_words = stream_of(&hasher);
         self.check_and_hash_sums(contribution.sums, &mut hasher)?;
         let sum_words = stream_of(&hasher);
-        let noises = noise::for_update(extents, &surveys);
-
-        let measure = |(tensor, &noise): (usize, &Noise)| {
-            let words = random_words(self.grids.arrays[tensor].depth);
-            let chunks = trained.scan(tensor, extents[tensor].len, |chunk| {
-                let Chunk { first, update, old, rooms: [for_noise, for_rounding], spare } = chunk;
-                let sizes = noise.sizes(update, old, spare);
-                let random = noise_words.words(tensor, *first, old.len(), for_noise);
-                let (squares, peak) = measure_with_noise(update, old, random, noise);
-                let random = rounding_words.words(tensor, *first * words, old.len() * words, for_rounding);
-                let (nearness, index) = match words {
-                    1 => nearest_to_rounding_up(update, random, old),
-                    _ => nearest_to_rounding_up(
-                        update,
-                        &Vec::from_iter(random.iter().step_by(words).copied()),
-                        old,
-                    ),
-                };
-                Measure { sizes, squares, peak, nearness, nearest: *first + index }
-            });
-            chunks.into_iter().fold(Measure::default(), Measure::and)
-        };
-        let measures = Vec::from_iter(noises.iter().enumerate().map(measure));
-        noise::check(extents, &noises, &Vec::from_iter(measures.iter().map(|it| it.sizes)))?;
-        let (class, clipped) = self.clip_and_report(&measures);
+        let (class, clipped) = self.clip_and_report(&prepared.surveyed.measures);
         if weight == 0 && class > 0 {
             return Err(UpdateError::MovedWithoutWeight);
         }
-        let prepare = |(tensor, noise): (usize, Noise)| {
-            let factor = if extents[tensor].is_real() { clipped.factor } else { 1.0 };
-            let scale = factor * self.cohort.share(weight.into()) / self.grids.arrays[tensor].unit;
-            let Measure { peak, nearest, .. } = measures[tensor];
-            let scale = if peak > 0.0 { scale } else { 0.0 };
-            let is_below_unit =
-                peak * (scale * LIFT) <= 1.001 * place_of_digit(self.grids.arrays[tensor].depth);
-            Prepared { noise, scale, forced: (scale > 0.0 && is_below_unit).then_some(nearest) }
-        };
-        let tensors = noises.into_iter().enumerate().map(prepare).collect();
         Ok(self.resume(
             contribution,
-            Measured { tensors, noise_words, rounding_words, sum_words, class, clipped }.into(),
+            Measured { prepared, rounding_words, sum_words, share, class, clipped }.into(),
         ))
     }
 
@@ -160,10 +123,10 @@ impl Encoding {
 
     /// The rounding also goes by all that scales the update. With the same offsets under many units, the points at which a
     /// sum jumps would show one site's values.
-    fn hash_units(&self, weight: u32, hasher: &mut blake3::Hasher) {
+    fn hash_units(&self, share: f64, hasher: &mut blake3::Hasher) {
         hasher.update(self.layout().digest());
         let units = self.grids.arrays.iter().map(|grid| grid.finest_unit());
-        for number in units.chain([self.bound, self.cohort.share(weight.into())]) {
+        for number in units.chain([self.grids.proof_unit, self.bound, share]) {
             hasher.update(&number.to_le_bytes());
         }
     }
@@ -198,19 +161,30 @@ impl Upload<'_> {
         self.measured.class
     }
 
-    /// The *move marks*: for each tensor a random word if the site moved it, and otherwise 0. They are masked and summed
-    /// beside the rows, and are not committed to. `key` is secret, and new in each round.
+    /// The row that is masked and summed beside the others, and is not committed to. It has a *move mark* for each tensor,
+    /// and then the samples of each piece. `key` is secret, and new in each round.
     ///
-    /// A sum of zeros may be a tensor that nobody moved, or a step that was rounded away. The marks tell those apart, and
-    /// nobody can cancel a word that they do not know. A false mark does no more than a tiny step would.
-    pub fn marks(&self, key: &[u8; 32]) -> Words {
+    /// A mark is a random word if the site moved a tensor without pieces, and otherwise 0. A sum of zeros may be a tensor that
+    /// nobody moved, or a step that was rounded away. The marks tell those apart, and nobody can cancel a word that they do
+    /// not know. A false mark does no more than a tiny step would.
+    pub fn samples(&self, key: &[u8; 32]) -> Words {
         let mut hasher = Zeroizing::new(blake3::Hasher::new_derive_key("wardround encoding v1 move marks"));
-        let mut room = Zeroizing::new(Vec::new());
-        let random = stream_of(hasher.update(key)).words(0, 0, self.measured.tensors.len(), &mut room);
-        let mark = |(tensor, &word): (&Prepared, &Random)| {
-            if tensor.scale > 0.0 { i64::from(u32::from_le_bytes(word)) } else { 0 }
+        let (mut room, measures) = (Zeroizing::new(Vec::new()), &self.measured.prepared.surveyed.measures);
+        let random = stream_of(hasher.update(key)).words(0, 0, 2 * measures.len(), &mut room);
+        let mark = |(tensor, &word): (usize, &[u8; 8])| {
+            let is_wide = self.encoding.grids.arrays[tensor].role == Role::Wide;
+            i64::from_le_bytes(word)
+                * i64::from(is_wide & (measures[tensor].peak > 0.0) & (self.multiplier() > 0.0))
         };
-        Words::from_signed(MARK_WIDTH, &Vec::from_iter(self.measured.tensors.iter().zip(random).map(mark)))
+        let mut words = Zeroizing::new(Vec::with_capacity(self.encoding.samples()));
+        words.extend(random.as_flattened().as_chunks().0.iter().enumerate().map(mark));
+        (0..self.encoding.cut.pieces().len()).for_each(|index| self.sample(index, &mut words));
+        Words::from_signed(SAMPLE_WIDTH, &words)
+    }
+
+    /// What the floating-point tensors are multiplied by, for their clipping and the site's weight.
+    fn multiplier(&self) -> f64 {
+        self.measured.clipped.factor * self.measured.share
     }
 }
 
@@ -218,54 +192,4 @@ impl fmt::Debug for Upload<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("Upload(redacted)")
     }
-}
-
-/// The sum of the squares and the largest magnitude of a tensor with its noise. In a slow half-precision trainer the noise is
-/// a good part of both, so they are what the clipping must go by.
-#[derive(Clone, Copy, Default)]
-struct Measure {
-    /// Those from before the noise was added.
-    sizes: Sizes,
-    squares: f64,
-    peak: f64,
-    /// The element that is [nearest to being rounded away from zero](nearest_to_rounding_up), and how near.
-    nearest: usize,
-    nearness: f64,
-}
-
-impl Measure {
-    fn and(self, other: Self) -> Self {
-        let nearer = if other.nearness > self.nearness { other } else { self };
-        Self {
-            sizes: self.sizes.and(other.sizes),
-            squares: self.squares + other.squares,
-            peak: self.peak.max(other.peak),
-            ..nearer
-        }
-    }
-}
-
-/// Adds the noise, and returns the sum of the squares and the largest magnitude.
-#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
-fn measure_with_noise(update: &mut [f64], old: &[f64], random: &[Random], noise: Noise) -> (f64, f64) {
-    for (value, (&old, &random)) in update.iter_mut().zip(old.iter().zip(random)) {
-        *value = noise.add(*value, old, u32::from_le_bytes(random));
-    }
-    (squares(update, 1.0), peak(update))
-}
-
-/// Among values that are all below one unit, how near the nearest is to being rounded away from zero, and its index. If any is
-/// rounded so, this one is, and forcing it changes nothing. Otherwise it is a random choice that favours large values as the
-/// rounding does. Taking the largest would show where that is.
-///
-/// It is sought in every tensor, or the time would tell a coordinator whether a tensor is below the unit that it chose.
-#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
-fn nearest_to_rounding_up(values: &[f64], offsets: &[Random], scratch: &mut [f64]) -> (f64, usize) {
-    for (nearness, (&value, &offset)) in scratch.iter_mut().zip(values.iter().zip(offsets)) {
-        *nearness = value.abs() * LIFT / (0.5 - 1f64.copysign(value) * offset_of(offset));
-    }
-    let most = peak(scratch);
-    let index_if_most =
-        |(index, &nearness): (usize, &f64)| if nearness == most { index as u32 } else { u32::MAX };
-    (most, scratch.iter().enumerate().map(index_if_most).fold(u32::MAX, u32::min) as usize)
 }

@@ -50,7 +50,7 @@ impl Calibration {
         self.forecast.plan.clipping.is_fixed = false;
     }
 
-    /// Keeps only the clipping. The rest takes up to 58 bytes for each tensor, and a round can learn it again.
+    /// Keeps only the clipping. The rest takes a few bytes for each piece, and a round can learn it again.
     pub fn forget_sizes(&mut self) {
         for forecast in [&mut self.forecast].into_iter().chain(&mut self.training_forecast) {
             *forecast = Forecast::with_clipping(forecast.plan.clipping);
@@ -85,6 +85,10 @@ impl Calibration {
     }
 
     pub fn note_repeated(&mut self, round: u64, cause: RepeatCause) {
+        // An attempt that only measures is the usual way to begin, and nothing has gone wrong in it.
+        if cause == RepeatCause::NoLevels {
+            return;
+        }
         self.status.repeated_rounds += 1;
         self.status.last_repeat = Some(RepeatedRound { round, cause });
     }

@@ -1,6 +1,6 @@
 //! How a round's cohort is told to clip, and the step at which its sum counts as opened.
 
-use wardround_plan::{Clipping, Forecast};
+use wardround_plan::{Clipping, Forecast, Words};
 use wardround_protocol::{AbortReason, Event};
 
 use super::Study;
@@ -18,6 +18,10 @@ impl Study {
         if let Some(opened) = self.rounds.attempts().training.as_ref().and_then(|kept| kept.opened_under) {
             plan.clipping = Clipping { is_fixed: plan.clipping.is_fixed, ..opened };
         }
+        if self.rounds.attempts().training.as_ref().is_some_and(|kept| kept.has_one_seal_left()) {
+            plan.words = Words::Wide;
+        }
+        plan.rotation = *self.newest().hash.as_bytes();
         let terms = CohortTerms { graph: self.settings().graph, plan };
         let Some(round) = self.rounds.open_mut() else { return Outcome::NoOp };
         if round.has_lopsided_dealers() {

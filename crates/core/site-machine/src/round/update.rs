@@ -21,6 +21,7 @@ use crate::mask::{Charge, Made, PlannedUpdate, Witness, Work, rounding_seed};
 use crate::memory::{Contribution, only};
 use crate::misbehaviour::{SitOut, require};
 use crate::placement::CheckedPlacement;
+use crate::plain::Plain;
 use crate::round::{Round, Turn};
 use crate::training::{Contents, Finished};
 use crate::{Effect, MaskJob, Masked, Misbehaviour, Outgoing, PrepareJob, ProveJob, Proven, TrainJob};
@@ -266,6 +267,10 @@ impl Round {
         };
         let format =
             context.format(layout, self.invited.charter()).map_err(|_| Misbehaviour::UnusableEncoding)?;
+        // The update is turned only once. A sum of sparse updates under two rotations could also be taken apart.
+        let is_turned_alike = context.plan.rotation == *self.invited.invitation().base.hash.as_bytes();
+        let has_pieces = format.planned().is_some_and(|it| !it.cut().pieces().is_empty());
+        require(is_turned_alike || !has_pieces, Misbehaviour::UnusableEncoding)?;
         let statement = format.statement_of(&turn.me.name, turn.write_ahead.weight);
         let body_bytes = format.body_bytes_of(&turn.me.name, turn.write_ahead.weight);
         let job = PrepareJob { round: context.round, statement, body_bytes };
@@ -306,16 +311,16 @@ impl Round {
         let body = self.update.placement.take().expect("the format follows the placement").body(format);
         let (round, secrets, charter) = (context.round, &turn.write_ahead.secrets, self.invited.charter());
         let job = match (charter.privacy, contents) {
-            (None, Contents::Plain(trained)) => {
-                let (base, trained) = if context.is_scoring {
+            (None, Contents::Plain(plain)) => {
+                let (base, plain) = if context.is_scoring {
                     let scores = wardround_model::Trained {
-                        evaluation: trained.evaluation.clone(),
-                        ballot: trained.ballot,
+                        evaluation: plain.trained.evaluation.clone(),
+                        ballot: plain.trained.ballot,
                         ..Default::default()
                     };
-                    (base.only(|_| false), scores.into())
+                    (base.only(|_| false), Plain::new(scores).into())
                 } else {
-                    (base, trained)
+                    (base, plain)
                 };
                 let slot = charter.metric_slot(&turn.me.name);
                 let reporter = Reporter {
@@ -325,9 +330,10 @@ impl Round {
                     site_secret: turn.me.key.derive_secret("wardround metric blur v1"),
                     round_secret: secrets.mark_key(),
                 };
-                let ballot = if charter.may_vote(&turn.me.name) { trained.ballot.integers() } else { [0; 2] };
+                let ballot =
+                    if charter.may_vote(&turn.me.name) { plain.trained.ballot.integers() } else { [0; 2] };
                 let seed = rounding_seed(&turn.me.name, self.invited.invitation().era());
-                let update = PlannedUpdate { base, trained, weight: turn.write_ahead.weight, seed };
+                let update = PlannedUpdate { base, plain, weight: turn.write_ahead.weight, seed };
                 let must_move =
                     update.weight > 0 && self.invited.invitation().idle_sites.must_withdraw(&turn.me.name);
                 let work =

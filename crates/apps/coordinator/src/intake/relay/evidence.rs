@@ -12,7 +12,7 @@ const SLICE_FRAME_BYTES: usize = 8 << 10;
 
 /// The marks and the metrics.
 pub fn uncommitted_rows(format: &UploadFormat) -> Range<usize> {
-    format.marks_row()..format.rows().end
+    format.samples_row()..format.rows().end
 }
 
 pub fn most_slice_bytes(format: &UploadFormat, rows: Range<usize>) -> usize {

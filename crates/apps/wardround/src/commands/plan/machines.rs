@@ -26,7 +26,7 @@ pub struct Machines {
 
 impl Machines {
     pub fn of(args: &Args, sizes: &Sizes) -> Self {
-        let (model, upload) = (args.model_bytes() as f64, sizes.first_upload);
+        let (model, upload) = (args.model_bytes() as f64, sizes.upload);
         let state = args.optimizer.state_len(&args.layout()) as f64;
         let room = Room::of_sizes(args.invite, model as u64, upload as u64, state as u64);
         let all_at_once = LEAST_MEMORY + f64::from(args.invite + 4) * upload + 2.0 * (model + state);

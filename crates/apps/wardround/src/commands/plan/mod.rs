@@ -223,15 +223,8 @@ fn parse_clip_norm(text: &str) -> Result<ClipNorm> {
 fn describe(Plan { forecast, machines, heaviest, noise }: &Plan) -> String {
     let Forecast { colluders, neighbours, holders, threshold, counted, round_s, versions_per_hour, .. } =
         forecast;
-    let Forecast {
-        site_first_up_mb,
-        site_up_mb,
-        site_down_mb,
-        coordinator_in_gb,
-        coordinator_out_gb,
-        abort_chance,
-        ..
-    } = forecast;
+    let Forecast { site_up_mb, site_down_mb, coordinator_in_gb, coordinator_out_gb, abort_chance, .. } =
+        forecast;
     let (records, training) = (100.0 * forecast.records_counted, 100.0 * forecast.training_kept);
     let aborts = match abort_chance {
         0.0 => format!("none in {} trials", forecast::TRIALS),
@@ -268,7 +261,7 @@ fn describe(Plan { forecast, machines, heaviest, noise }: &Plan) -> String {
          aborts       {aborts}\n\
          an outage    of a third of the sites, beside the dropouts, leaves too few holders in {outage_loss}\n\
          a site       {site_up_mb:.1} MB up and {site_down_mb:.1} MB down for each round\n\
-         uploads      {site_first_up_mb:.1} MB in the first round; steps that swing in size add about a tenth to later ones\n\
+         uploads      a version whose step has changed much in size is sent twice, which adds about a twentieth on average\n\
          coordinator  {coordinator_in_gb:.2} GB in and {coordinator_out_gb:.2} GB out for each round\n\
          {}\n{}",
         machines.describe(),

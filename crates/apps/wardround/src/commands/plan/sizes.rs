@@ -1,9 +1,9 @@
 //! How many bytes a site sends and fetches in a round, by the real encoding.
 
 use anyhow::Result;
-use wardround_encoding::{Encoding, MARK_WIDTH, estimate, width_of};
+use wardround_encoding::{Encoding, SAMPLE_WIDTH, estimate, width_of};
 use wardround_model::{Evaluation, UpdateLimits, noised_encoding};
-use wardround_plan::{Plan, Terms, Weights};
+use wardround_plan::{Terms, Weights};
 use wardround_proofs::Statement;
 use wardround_protocol::privacy::Privacy;
 use wardround_protocol::trailer_bytes;
@@ -11,8 +11,6 @@ use wardround_protocol::trailer_bytes;
 use super::Args;
 
 pub struct Sizes {
-    pub first_upload: f64,
-    /// An upload once the study has learned the size of its steps.
     pub upload: f64,
     /// What a site fetches if it has the version before.
     pub step: f64,
@@ -21,17 +19,10 @@ pub struct Sizes {
 impl Sizes {
     pub fn of(args: &Args) -> Result<Self> {
         let (terms, cohort) = (terms(args), Weights::of(vec![1; args.invite as usize]));
-        let upload = |plan: &Plan| -> Result<_> {
-            let encoding = Encoding::new(&terms, plan, cohort)?;
-            let marks_and_metrics =
-                MARK_WIDTH.bytes(terms.tensors.len()) + size_of::<u32>() * Evaluation::WORDS;
-            Ok((committed_bytes(&encoding.statement(1)) + marks_and_metrics as f64, encoding.bound()))
-        };
-        let (first_upload, bound) = upload(&estimate::first_plan())?;
-        let (upload, _) = upload(&estimate::settled_plan(&terms, bound))?;
+        let encoding = Encoding::new(&terms, &estimate::usual_plan(&terms), cohort)?;
+        let uncommitted = SAMPLE_WIDTH.bytes(encoding.samples()) + size_of::<u32>() * Evaluation::WORDS;
         Ok(Self {
-            first_upload,
-            upload,
+            upload: committed_bytes(&encoding.statement(1)) + uncommitted as f64,
             step: estimate::step_bytes(&terms, args.parameter_bytes as usize) as f64,
         })
     }

@@ -39,6 +39,11 @@ impl KeptTraining {
             .filter(|it| it.training_inputs() == self.inputs)
     }
 
+    /// Whether all sites must train again if the next sealed attempt gives no version.
+    pub fn has_one_seal_left(&self) -> bool {
+        self.seals + 1 == MOST_SEALS
+    }
+
     /// The training after a round of it was aborted, or `None` if all sites must train again. `before` is the training as
     /// that round found it, and `has_waited_in_vain` says that the round was given up for sites that were still at work.
     pub(super) fn after_abort(

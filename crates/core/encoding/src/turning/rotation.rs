@@ -1,15 +1,14 @@
 //! What a training's public seed decides for each piece: the signs that are flipped, and the places that are sampled.
 
-use wardround_encoding::rounding::stream_of;
 use wardround_plan::classes::root;
 use wardround_words::Stream;
 
-use crate::cut::Piece;
+use super::cut::Piece;
+use crate::rounding::stream_of;
 
 /// The rotation of one training. It stays for all its attempts.
 #[derive(Clone, Debug)]
-pub struct Rotation {
-    pub(crate) seed: [u8; 32],
+pub(crate) struct Rotation {
     /// It has a row for each piece: a bit for each value, and then a word for each sample.
     stream: Stream,
 }
@@ -21,7 +20,7 @@ pub(crate) const SIGNS: usize = 32;
 impl Rotation {
     pub fn new(seed: [u8; 32]) -> Self {
         let stream = stream_of(blake3::Hasher::new_derive_key("wardround turning v1 rotation").update(&seed));
-        Self { seed, stream }
+        Self { stream }
     }
 
     pub(crate) fn signs<'a>(&self, index: usize, piece: Piece, room: &'a mut Vec<u8>) -> &'a [Signs] {

@@ -2,8 +2,9 @@
 
 use std::ops::Range;
 
-use wardround_encoding::narrow_tensors;
-use wardround_plan::{Format, Terms, power_of_two};
+use wardround_plan::Terms;
+
+use crate::grid::{Role, roles};
 
 pub(crate) const SHORTEST: usize = 1 << 10;
 const LONGEST: usize = 1 << 18;
@@ -11,7 +12,6 @@ const LONGEST: usize = 1 << 18;
 /// The pieces of a study's model, in the order of its tensors. A tensor that always has 64-bit words has none.
 #[derive(Clone, Debug)]
 pub struct Cut {
-    pub(crate) terms: Terms,
     pieces: Vec<Piece>,
 }
 
@@ -21,20 +21,23 @@ pub struct Piece {
     pub tensor: usize,
     pub first: usize,
     pub len: usize,
+    /// How many of its values are the tensor's, and not filling.
+    pub elements: usize,
 }
 
 impl Cut {
     pub fn new(terms: &Terms) -> Self {
         let mut pieces = Vec::new();
-        for tensor in narrow_tensors(terms) {
-            let (mut first, end) = (0, terms.tensors[tensor].len.next_multiple_of(SHORTEST));
+        for tensor in roles(terms).into_iter().enumerate().filter(|it| it.1 == Role::Turned).map(|it| it.0) {
+            let elements = terms.tensors[tensor].len;
+            let (mut first, end) = (0, elements.next_multiple_of(SHORTEST));
             while first < end {
                 let len = LONGEST.min(1 << (end - first).ilog2());
-                pieces.push(Piece { tensor, first, len });
+                pieces.push(Piece { tensor, first, len, elements: len.min(elements - first) });
                 first += len;
             }
         }
-        Self { terms: terms.clone(), pieces }
+        Self { pieces }
     }
 
     pub fn pieces(&self) -> &[Piece] {
@@ -52,21 +55,6 @@ impl Cut {
     /// The number of samples in every upload.
     pub fn samples(&self) -> usize {
         self.pieces.iter().map(Piece::samples).sum()
-    }
-
-    /// How many of a piece's values are the tensor's, and not filling.
-    pub(crate) fn elements(&self, piece: Piece) -> usize {
-        piece.len.min(self.terms.tensors[piece.tensor].len - piece.first)
-    }
-
-    /// What a piece is divided by in the norm of a whole update: its tensor's limit over the default limit.
-    pub(crate) fn scale(&self, piece: Piece) -> f64 {
-        self.terms.tensors[piece.tensor].limit / self.terms.default_limit
-    }
-
-    /// A bound on the relative error from turning a tensor and keeping it in floats.
-    pub(crate) fn keeping_error(&self, tensor: usize) -> f64 {
-        power_of_two(if self.terms.tensors[tensor].format == Format::Float64 { -48 } else { -23 })
     }
 
     /// The norm of these pieces, if each had this root mean square.

@@ -1,0 +1,18 @@
+//! Large tensors are cut into *pieces*, and each is *turned*: rotated at random, so that all its values have about one size.
+//!
+//! The root mean square of a piece is its *level*. A few exact samples of the sum show each level, and so whether narrow
+//! words will hold the sum and keep the precision. `spec/turning.md` is the specification.
+
+mod cut;
+mod hadamard;
+mod mean;
+mod rotation;
+mod turned;
+mod units;
+
+pub use cut::{Cut, Piece};
+pub use mean::IdleRows;
+pub(crate) use rotation::Rotation;
+pub use turned::Floats;
+pub(crate) use turned::{Float, Turned};
+pub(crate) use units::{WEIGHT_ROUNDING, Wishes, weight_of};

@@ -1,0 +1,122 @@
+//! Chooses the words of the next attempt, from what the last ones have shown. There are no floats here.
+
+use serde::{Deserialize, Serialize};
+
+use crate::forecast::{Forecast, Levels, Words};
+
+/// After so many misfits in one version, the words are wide.
+const MOST_MISFITS: u8 = 3;
+
+/// The forecast is used while it has suited the last version, and missed fewer than so many of the last eight.
+const TOO_MANY_MISSES: u32 = 2;
+
+/// How many further versions stay wide after each need for it.
+const HOLDS: [u8; 5] = [0, 1, 3, 7, 16];
+
+/// So many narrow versions in a row shorten the next hold by one step.
+const FORGIVEN_AFTER: u8 = 16;
+
+/// For so many versions after one that needed more digits, an idle tensor keeps those that it has.
+const DIGIT_VERSIONS: u8 = 16;
+
+/// What a study has learned about its sums. The default has learned nothing, and suits a restore or going back too.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Planner {
+    /// The levels of the last saved mean.
+    pub levels: Option<Levels>,
+    /// The part of the extra bits that the optimizer needs.
+    pub optimizer_bits: u8,
+    /// A bit for each of the last eight versions, which is set if the forecast missed it or would have.
+    misses: u8,
+    /// The misfits since the last saved version, and those among them that called for more digits.
+    misfits: u8,
+    deepenings: u8,
+    digit_versions_left: u8,
+    /// The index of the next hold among the [`HOLDS`].
+    needs: u8,
+    wide_versions_left: u8,
+    narrow_versions: u8,
+}
+
+impl Planner {
+    /// Whether an attempt at this version has called for more digits already.
+    pub fn has_deepened(&self) -> bool {
+        self.deepenings > 0
+    }
+
+    /// Whether a large tensor may still get more digits in this version.
+    pub fn may_deepen(&self) -> bool {
+        self.misfits < MOST_MISFITS
+    }
+
+    /// Whether a tensor that nobody moves keeps its digits. It may be one that moves now and then.
+    pub fn keeps_digits(&self) -> bool {
+        self.digit_versions_left > 0
+    }
+}
+
+impl Forecast {
+    /// Notes that the size reports called for another clipping bound. The samples stayed masked, and the levels will change.
+    pub fn note_new_bound(&mut self) {
+        self.go_on_with(Words::Samples);
+    }
+
+    /// Notes that narrow words did not match their commitments. They may have wrapped, or a site has cheated.
+    pub fn note_failed_check(&mut self) {
+        self.plan.words = Words::Wide;
+    }
+
+    /// Notes that the plan did not suit a sum, which has `shown` these levels.
+    pub fn note_misfit(&mut self, shown: Levels) {
+        self.planner.misfits = self.planner.misfits.saturating_add(1);
+        self.go_on_with(match self.planner.misfits {
+            1 => Words::Shown(shown),
+            // Other sites may be counted each time, and one more bit is far cheaper than wide words.
+            ..MOST_MISFITS => Words::Forecast(shown),
+            _ => Words::Wide,
+        });
+    }
+
+    /// Notes that a misfit has called for these further digits.
+    pub fn note_digits(&mut self, digits: Vec<u8>) {
+        self.plan.digits = digits;
+        self.planner.deepenings = self.planner.deepenings.saturating_add(1);
+        self.planner.digit_versions_left = DIGIT_VERSIONS;
+    }
+
+    /// Notes the `levels` of a saved mean. `has_missed` says whether the forecast missed it, or would have.
+    pub fn note_saving(&mut self, levels: Levels, digits: Vec<u8>, has_missed: bool) {
+        let planner = &mut self.planner;
+        if self.plan.words != Words::Wide {
+            planner.narrow_versions = planner.narrow_versions.saturating_add(1) % FORGIVEN_AFTER;
+            planner.needs = planner.needs.saturating_sub((planner.narrow_versions == 0).into());
+        } else if planner.wide_versions_left > 0 {
+            planner.wide_versions_left -= 1;
+        } else {
+            planner.needs = planner.needs.min(HOLDS.len() as u8 - 1);
+            planner.wide_versions_left = HOLDS[usize::from(planner.needs)];
+            (planner.needs, planner.narrow_versions) = (planner.needs + 1, 0);
+        }
+        planner.misses = planner.misses << 1 | u8::from(has_missed);
+        let has_suited = planner.levels.is_some() && !has_missed;
+        self.plan.words = match planner.wide_versions_left {
+            // A model without pieces has the same plan in every version.
+            _ if levels.pieces.is_empty() => Words::Samples,
+            1.. => Words::Wide,
+            _ if has_suited && planner.misses.count_ones() < TOO_MANY_MISSES => {
+                Words::Forecast(levels.clone())
+            }
+            _ => Words::Samples,
+        };
+        self.plan.digits = digits;
+        (planner.levels, planner.misfits, planner.deepenings) = (Some(levels), 0, 0);
+        planner.digit_versions_left = planner.digit_versions_left.saturating_sub(1);
+    }
+
+    /// Once the words are wide, they stay so until a version is saved.
+    fn go_on_with(&mut self, words: Words) {
+        if self.plan.words != Words::Wide {
+            self.plan.words = words;
+        }
+    }
+}
