@@ -86,7 +86,7 @@ impl Layout {
     /// The widest words that ring rows take.
     pub const MAX_RING_BITS: u8 = 22;
     /// From so many values on, ring rows cost a site less than a commitment to each row. `journal/ring-rows.md` has the figures.
-    pub const LEAST_RING_VALUES: u64 = 1 << 21;
+    pub const LEAST_RING_VALUES: u64 = 1_500_000;
 
     /// Lays out `parts` in order, and then a size report on the first part. With no `classes` there is no report.
     pub fn new(parts: &[Vec<Run>], classes: usize) -> Result<Self, LayoutError> {

@@ -69,7 +69,7 @@ fn a_site_that_is_told_false_opened_masks_signs_only_its_true_edges() {
     assert_eq!(reply, Reply::Edges(answer(ask(&mut alliance, counted[0], |_| ())).edges));
 }
 
-/// Only site 0 has values that do not fit their words. `wraps.rs` has the true questions about such a row.
+/// Only site 0 has values that do not fit their words.
 #[test]
 fn a_false_question_about_a_narrow_row_is_refused_whether_or_not_the_values_fit() {
     let mut alliance =
@@ -77,12 +77,12 @@ fn a_false_question_about_a_narrow_row_is_refused_whether_or_not_the_values_fit(
     alliance.save(3);
     alliance.plot = Plot::new([CHEAT], Garbage::OtherReport, Defence::Silence);
     alliance.counts_all = true;
-    alliance.hospitals[0].spikes = crate::wraps::BEYOND_ITS_WORDS;
+    alliance.hospitals[0].spikes = 300.0;
     alliance.run_until(|alliance| alliance.ledger.can_review());
     alliance.lead();
     let replies = [0, 1].map(|site| ask(&mut alliance, site, |asked| asked.row = 0).unwrap().remove(0));
     for Replied { reply, no_answer } in replies {
-        assert!(matches!((reply, no_answer), (Reply::Edges(_), Some(NoAnswer::FalseOpenedMasks))));
+        assert!(matches!((reply, no_answer), (Reply::Edges(_), Some(NoAnswer::NarrowWords))));
     }
 }
 
