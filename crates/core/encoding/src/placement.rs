@@ -22,6 +22,11 @@ pub fn width_of(row: &Row) -> Width {
 
 /// A row's integers modulo its width, ready to be masked. No value is ever cut to fit.
 pub fn words_of(source: &dyn Rows, row: &Row) -> Result<Words, Stopped> {
+    if row.is_narrow() {
+        let mut integers = vec![0; row.len];
+        source.read_narrow(row, &mut integers)?;
+        return Ok(Words::from_narrow(width_of(row), &integers));
+    }
     let mut integers = vec![0; row.len];
     source.read(row, &mut integers)?;
     Ok(Words::from_signed(width_of(row), &integers))

@@ -83,8 +83,6 @@ impl Layout {
     pub const MAX_COLUMNS: usize = 1 << 16;
     /// The width of the size report's words, which no count of sites overflows.
     pub const REPORT_BITS: u8 = 32;
-    /// The widest words that ring rows take.
-    pub const MAX_RING_BITS: u8 = 22;
     /// From so many values on, ring rows cost a site less than a commitment to each row. `journal/ring-rows.md` has the figures.
     pub const LEAST_RING_VALUES: u64 = 1_500_000;
 
@@ -93,7 +91,7 @@ impl Layout {
         Self::of_runs(parts, classes, 0)
     }
 
-    /// The same, with the first `runs` in ring rows. They must have one width of up to [`Self::MAX_RING_BITS`], and each must
+    /// The same, with the first `runs` in ring rows. They must have one width of up to 24 bits, and each must
     /// have another weight than the one before it.
     ///
     /// - The key of the commitments is hashed from the round's context. So that must hash all that others can choose about an

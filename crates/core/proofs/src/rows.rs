@@ -44,6 +44,16 @@ impl Rows for Vec<i64> {
     }
 }
 
+impl Rows for &dyn Rows {
+    fn read(&self, row: &Row, values: &mut [i64]) -> Result<(), Stopped> {
+        (**self).read(row, values)
+    }
+
+    fn read_narrow(&self, row: &Row, values: &mut [i32]) -> Result<(), Stopped> {
+        (**self).read_narrow(row, values)
+    }
+}
+
 impl<F: Fn(&Row, &mut [i64]) -> Result<(), Stopped> + Sync> Rows for F {
     fn read(&self, row: &Row, values: &mut [i64]) -> Result<(), Stopped> {
         self(row, values)

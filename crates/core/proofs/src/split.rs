@@ -15,6 +15,7 @@ use crate::rows::{Rows, Stopped};
 use crate::statement::Statement;
 
 /// A site's own values may have this many more bits than their words, since those of several sites can cancel in the sum.
+/// They have at most 24 bits, so the widest words leave them less.
 const SPARE_BITS: u8 = 2;
 
 #[derive(Debug, PartialEq, Eq)]
@@ -30,8 +31,7 @@ impl Split {
     pub fn new(parts: &[Vec<Run>], classes: usize, runs: usize) -> Option<Self> {
         let (narrow, others) = parts.first()?.split_at_checked(runs)?;
         let word_bits = narrow.first()?.word_bits;
-        if word_bits > Layout::MAX_RING_BITS
-            || narrow.iter().any(|run| run.word_bits != word_bits || run.values == 0)
+        if narrow.iter().any(|run| run.word_bits != word_bits || run.values == 0)
             || narrow.windows(2).any(|pair| pair[0].weight == pair[1].weight)
         {
             return None;
@@ -41,7 +41,7 @@ impl Split {
             let piece = move |first: u64| Piece { values: longest.min(values - first) as u32, weight };
             (0..values).step_by(longest as usize).map(piece)
         });
-        let value_bits = (word_bits + SPARE_BITS).clamp(8, 24);
+        let value_bits = word_bits.saturating_add(SPARE_BITS).clamp(8, 24);
         let bands = ring::Layout::new(&Vec::from_iter(pieces), word_bits, value_bits).ok()?;
         let rest = Layout::new(&[&[others.to_vec()], &parts[1..]].concat(), classes).ok()?;
         (rest.columns() <= TILE).then_some(Self { runs, bands, rest })

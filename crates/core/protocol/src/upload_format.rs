@@ -5,6 +5,7 @@
 //! in its own width and begins a new byte. With differential privacy, a row has the words of both [sides](Side), one after
 //! the other.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -13,9 +14,9 @@ use wardround_encoding::{Encoding, EncodingError, NoisedEncoding, SAMPLE_WIDTH, 
 use wardround_identity::{Digest, Name};
 use wardround_model::noised_encoding;
 use wardround_plan::{Plan, Terms, Weights};
-use wardround_proofs::{Layout, Limits, Rotation, Row, Rows, Side, Statement};
+use wardround_proofs::{Layout, Limits, Rotation, Row, Rows, Side, Statement, Stopped};
 use wardround_secagg::{Masker, RingIndex};
-use wardround_words::{Width, Words, add_packed};
+use wardround_words::{Width, Words, add_packed, read_narrow};
 use zeroize::Zeroize;
 
 use crate::trailer::trailer_bytes;
@@ -185,6 +186,26 @@ impl UploadFormat {
         strips.clone().step_by(count).map(|first| first..strips.end.min(first + count)).collect()
     }
 
+    /// Cuts all strips into at most `count` ranges with about equally many values. No two share a band of ring rows, since each
+    /// would have to unmask and check all of it.
+    pub fn share_strips(&self, count: usize) -> Vec<Range<usize>> {
+        let (end, layout) = (self.strips(), self.layout());
+        let parts_bands = |&strip: &usize| {
+            let Some(encoding) = self.planned().filter(|_| layout.has_ring_rows()) else { return true };
+            let [before, after] = [strip - 1, strip].map(|it| encoding.rows_of(it..it + 1)[0].clone());
+            after.is_empty() || layout.whole_bands(before).end <= layout.whole_bands(after).start
+        };
+        let even = self.split_strips(0..end, self.parameters.div_ceil(count).max(1));
+        let nearest = |even: &Range<usize>| {
+            let outwards = (0..end).flat_map(|by| [even.end.saturating_sub(by), even.end + by]);
+            outwards.filter(|strip| (1..end).contains(strip)).find(parts_bands)
+        };
+        let inner = even[..even.len().min(count).saturating_sub(1)].iter().filter_map(nearest);
+        let mut cuts = Vec::from_iter(inner.collect::<BTreeSet<_>>());
+        cuts.push(end);
+        [0].iter().chain(&cuts).zip(&cuts).map(|(&start, &end)| start..end).collect()
+    }
+
     /// What a site that dealt this weight must prove.
     pub fn statement(&self, weight: u32) -> Statement {
         match &self.encoder {
@@ -331,14 +352,7 @@ impl UploadFormat {
     /// Unless `bytes` are as long as these rows.
     pub fn integers<'a>(&'a self, rows: Range<usize>, bytes: &'a [u8]) -> impl Rows + use<'a> {
         self.assert_fits(&rows, bytes);
-        move |row: &Row, values: &mut [i64]| {
-            if !rows.contains(&row.index) || self.lacks_side() {
-                return Err(wardround_proofs::Stopped);
-            }
-            let first = self.side.map_or(0, |side| side.words(row.len).start);
-            self.words(row.index, &bytes[self.within(&rows, row.index)]).read_signed(first, values);
-            Ok(())
-        }
+        Integers { format: self, rows, bytes }
     }
 
     fn change(&self, rows: Range<usize>, bytes: &mut [u8], edit: impl Fn(usize, Range<usize>, &mut Words)) {
@@ -371,6 +385,40 @@ impl UploadFormat {
             let row = self.layout().row(row);
             (width_of(&row), words_in_row(&row, self.planned().is_none()))
         }
+    }
+}
+
+/// The bytes of some rows, read as signed integers.
+struct Integers<'a> {
+    format: &'a UploadFormat,
+    rows: Range<usize>,
+    bytes: &'a [u8],
+}
+
+impl Integers<'_> {
+    fn bytes_of(&self, row: &Row) -> Result<&[u8], Stopped> {
+        if !self.rows.contains(&row.index) || self.format.lacks_side() {
+            return Err(Stopped);
+        }
+        Ok(&self.bytes[self.format.within(&self.rows, row.index)])
+    }
+}
+
+impl Rows for Integers<'_> {
+    fn read(&self, row: &Row, values: &mut [i64]) -> Result<(), Stopped> {
+        let first = self.format.side.map_or(0, |side| side.words(row.len).start);
+        self.format.words(row.index, self.bytes_of(row)?).read_signed(first, values);
+        Ok(())
+    }
+
+    fn read_narrow(&self, row: &Row, values: &mut [i32]) -> Result<(), Stopped> {
+        let Some(side) = self.format.side else {
+            return self.bytes_of(row).map(|bytes| read_narrow(width_of(row), bytes, values));
+        };
+        let mut both_sides = vec![0; words_in_row(row, true)];
+        read_narrow(width_of(row), self.bytes_of(row)?, &mut both_sides);
+        values.copy_from_slice(&both_sides[side.words(row.len)]);
+        Ok(())
     }
 }
 

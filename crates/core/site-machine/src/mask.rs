@@ -214,26 +214,27 @@ impl Source for Witness {
         match &self.integers {
             Integers::Planned(it) => {
                 self.body.mask(&it.rows(&self.body.format), [&it.samples, &it.metrics], rows, bytes);
-                return it.update.base.check_reads();
             }
             Integers::Noised(noised) => self.body.mask_noised(noised, rows, bytes),
         }
-        Ok(())
+        self.check_reads()
     }
 }
 
 impl Witness {
-    /// One row's true integers. It stops if the update has noise, or if its model cannot be read.
-    pub fn read_planned(&self, row: &Row, values: &mut [i64]) -> Result<(), Stopped> {
-        let Integers::Planned(planned) = &self.integers else { return Err(Stopped) };
-        planned.rows(&self.body.format).read(row, values)?;
-        planned.update.base.check_reads().map_err(|_| Stopped)
+    /// Says whether the model has been read without a fault so far. Integers that were worked out after one are wrong.
+    pub fn check_reads(&self) -> io::Result<()> {
+        if let Integers::Planned(planned) = &self.integers {
+            planned.update.base.check_reads()
+        } else {
+            Ok(())
+        }
     }
 }
 
 impl Planned {
     /// All the integers that are committed to.
-    fn rows<'a>(&'a self, format: &'a UploadFormat) -> impl Rows + 'a {
+    pub fn rows<'a>(&'a self, format: &'a UploadFormat) -> impl Rows + 'a {
         WithBallot { upload: self.upload(format), ballot_row: format.ballot_row(), ballot: self.ballot }
     }
 

@@ -7,7 +7,7 @@ use std::fmt;
 use std::sync::{Arc, Weak};
 
 use rand::CryptoRng;
-use wardround_proofs::{self as proofs, ProveError, Prover, Row, Statement, Stopped};
+use wardround_proofs::{self as proofs, ProveError, Prover, Row, Rows, Statement, Stopped};
 
 use crate::mask::{Integers, Witness};
 
@@ -63,16 +63,41 @@ impl ProveJob {
         let Witness { body, integers } = &*witness;
         let result = match integers {
             Integers::Planned(planned) => {
-                let while_wanted = |row: &Row, values: &mut [i64]| match wanted.strong_count() {
-                    0 => Err(Stopped),
-                    _ => witness.read_planned(row, values),
-                };
+                let while_wanted =
+                    WhileWanted { rows: &planned.rows(&body.format), witness: &witness, wanted };
                 let class = planned.upload(&body.format).class();
                 prover.prove(&body.seeds(), Some(class.into()), &while_wanted, rng)
             }
             Integers::Noised(noised) => prover.prove_noised(&body.seeds(), noised, rng),
         };
         Proven { round, result }
+    }
+}
+
+/// An update's integers. They stop once the round no longer wants the proof, or if the model cannot be read.
+struct WhileWanted<'a> {
+    rows: &'a dyn Rows,
+    witness: &'a Witness,
+    wanted: Weak<()>,
+}
+
+impl WhileWanted<'_> {
+    fn may_go_on(&self) -> Result<(), Stopped> {
+        if self.wanted.strong_count() > 0 && self.witness.check_reads().is_ok() {
+            Ok(())
+        } else {
+            Err(Stopped)
+        }
+    }
+}
+
+impl Rows for WhileWanted<'_> {
+    fn read(&self, row: &Row, values: &mut [i64]) -> Result<(), Stopped> {
+        self.rows.read(row, values).and_then(|()| self.may_go_on())
+    }
+
+    fn read_narrow(&self, row: &Row, values: &mut [i32]) -> Result<(), Stopped> {
+        self.rows.read_narrow(row, values).and_then(|()| self.may_go_on())
     }
 }
 

@@ -5,11 +5,13 @@
 
 mod carry;
 mod masking;
+mod narrow;
 mod packing;
 mod stream;
 mod tally;
 mod vector;
 
 pub use masking::Sign;
+pub use narrow::read_narrow;
 pub use stream::Stream;
 pub use vector::{Malformed, Width, Words, add_packed, append_packed};

@@ -145,6 +145,10 @@ impl Words {
         self.combine(other, true);
     }
 
+    pub(crate) fn bytes_with_spare(&mut self) -> &mut [u8] {
+        &mut self.bytes
+    }
+
     pub(crate) fn limbs_mut(&mut self) -> &mut [Limb] {
         let limbs = self.width.bytes(self.len).div_ceil(8);
         &mut self.bytes.as_chunks_mut().0[..limbs]

@@ -33,6 +33,25 @@ fn words_are_packed_from_the_least_bit_of_the_first_byte() {
 }
 
 #[test]
+fn narrow_words_are_packed_and_read_in_32_bits_as_they_are_in_64() {
+    let rng = &mut StdRng::seed_from_u64(1);
+    for (width, len) in widths().take(24).flat_map(|width| (0..300).map(move |len| (width, len))) {
+        let values = values(len, rng);
+        let words = Words::from_signed(width, &values);
+        assert_eq!(Words::from_narrow(width, &Vec::from_iter(values.iter().map(|&it| it as i32))), words);
+        for more_bytes in [0, 40] {
+            let mut read = vec![0; len];
+            wardround_words::read_narrow(
+                width,
+                &[words.as_bytes(), &vec![255; more_bytes]].concat(),
+                &mut read,
+            );
+            assert!(read.into_iter().map(i64::from).eq(words.to_signed()), "{len} words of {width:?}");
+        }
+    }
+}
+
+#[test]
 fn sums_and_differences_are_those_of_the_integers_modulo_the_width() {
     let rng = &mut StdRng::seed_from_u64(1);
     for width in widths() {

@@ -78,7 +78,7 @@ impl SealedSum {
         let all = 0..self.format.strips();
         let needed = match self.format.encoder() {
             Encoder::Planned(it) if strips.start <= strips.end && strips.end <= all.end => {
-                it.rows_of(strips.clone())
+                it.rows_of(strips.clone()).map(|rows| it.layout().whole_bands(rows))
             }
             Encoder::Noised(..) if strips == all => [all, 0..0],
             _ => return Err(Failure::Node(format!("the sum has no part {strips:?}")).into()),
@@ -124,8 +124,7 @@ impl SealedSum {
         let scratch = scratch.clone();
         blocking(move || {
             let seeds = first.masks.clone().and(second.masks.clone()).seeds();
-            let read = |row: &Row, values: &mut [i64]| words.read(row, values);
-            let record = match total.check(rows, read, &seeds, &mut rand::rng()) {
+            let record = match total.check(rows, &words as &dyn Rows, &seeds, &mut rand::rng()) {
                 Ok(checked) => checked.into_record(),
                 Err(error @ (SumError::Spoiled { row } | SumError::MayHaveWrapped { row })) => {
                     let may_have_wrapped = matches!(error, SumError::MayHaveWrapped { .. });
@@ -273,11 +272,25 @@ impl Rows for Unmasked {
     fn read(&self, row: &Row, values: &mut [i64]) -> Result<(), Stopped> {
         self.format.integers(row.index..row.index + 1, &self.bytes_of(row.index)?).read(row, values)
     }
+
+    fn read_narrow(&self, row: &Row, values: &mut [i32]) -> Result<(), Stopped> {
+        self.format.integers(row.index..row.index + 1, &self.bytes_of(row.index)?).read_narrow(row, values)
+    }
+}
+
+impl Ranges {
+    fn with(&self, row: &Row) -> Result<&CheckedRows<Unmasked>, Stopped> {
+        self.0.iter().find(|it| it.range().rows().contains(&row.index)).ok_or(Stopped)
+    }
 }
 
 impl Rows for Ranges {
     fn read(&self, row: &Row, values: &mut [i64]) -> Result<(), Stopped> {
-        self.0.iter().find(|it| it.range().rows().contains(&row.index)).ok_or(Stopped)?.read(row, values)
+        self.with(row)?.read(row, values)
+    }
+
+    fn read_narrow(&self, row: &Row, values: &mut [i32]) -> Result<(), Stopped> {
+        self.with(row)?.read_narrow(row, values)
     }
 }
 

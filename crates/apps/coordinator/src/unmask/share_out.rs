@@ -37,8 +37,7 @@ impl SealedSum {
         let least = if wardround_threads::is_simulated() { SIMULATED_WORK_BYTES } else { LEAST_WORK_BYTES };
         let is_much = self.format.word_bytes() * (self.counted.masks as u64 + OTHER_WORK) >= least;
         let workers = if is_much && self.format.planned().is_some() { self.workers().len() } else { 1 };
-        let (strips, count) = (self.format.strips(), workers.min(self.format.strips()).max(1));
-        (0..count).map(|index| strips * index / count..strips * (index + 1) / count).collect()
+        self.format.share_strips(workers)
     }
 
     /// Has those of the `ranges` checked that are not `done`. Each further `attempt` gives a range to the next replica, so

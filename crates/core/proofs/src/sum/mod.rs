@@ -10,7 +10,7 @@ use std::ops::Range;
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
-use self::source::{RowHash, Watched};
+use self::source::{Checksum, Watched};
 use crate::group::{Point, Scalar};
 use crate::hash::Label;
 use crate::layout::{Layout, Row};
@@ -79,8 +79,8 @@ pub struct CheckedRows<R> {
 #[derive(Clone)]
 pub struct CheckRecord {
     range: CheckedRange,
-    /// The hash of each row's integers.
-    hashes: Vec<RowHash>,
+    /// The checksum of each row's integers.
+    checksums: Vec<Checksum>,
 }
 
 /// The fact that some rows of one total were checked.
@@ -215,8 +215,8 @@ impl Total {
             Some(ring) => self.check_with_ring_rows(ring, &rows, &watched, opened, rng),
             None => search::check(self, rows.clone(), &watched, opened, rng),
         };
-        let hashes = watched.hashes_after(outcome)?;
-        let record = CheckRecord { range: CheckedRange { total: self.digest(), rows }, hashes };
+        let checksums = watched.checksums_after(outcome)?;
+        let record = CheckRecord { range: CheckedRange { total: self.digest(), rows }, checksums };
         Ok(CheckedRows { words, record })
     }
 
@@ -293,10 +293,10 @@ impl CheckRecord {
         &self.range
     }
 
-    /// Has a row read, and stops unless it is one that was checked and has the same hash as then.
-    fn compare(&self, row: &Row, read: impl FnOnce() -> Result<RowHash, Stopped>) -> Result<(), Stopped> {
-        let hash = row.index.checked_sub(self.range.rows.start).and_then(|index| self.hashes.get(index));
-        if *hash.ok_or(Stopped)? == read()? { Ok(()) } else { Err(Stopped) }
+    /// Has a row read, and stops unless it is one that was checked and has the same checksum as then.
+    fn compare(&self, row: &Row, read: impl FnOnce() -> Result<Checksum, Stopped>) -> Result<(), Stopped> {
+        let first = row.index.checked_sub(self.range.rows.start).and_then(|index| self.checksums.get(index));
+        if *first.ok_or(Stopped)? == read()? { Ok(()) } else { Err(Stopped) }
     }
 }
 

@@ -156,9 +156,9 @@ fn only_many_narrow_values_of_one_width_get_ring_rows() {
     let many = Layout::LEAST_RING_VALUES;
     let has_them =
         |runs: &[Run], first| Layout::cheapest(&[runs.to_vec()], 0, first).unwrap().has_ring_rows();
-    assert!(has_them(&[run(many - 1, 22, 1), run(1, 22, 2)], 2));
-    assert!(!has_them(&[run(many - 1, 22, 1), run(1, 22, 2)], 1));
-    for runs in [[run(many, 23, 1), run(1, 23, 2)], [run(many, 9, 1), run(1, 8, 2)], [run(many, 9, 1); 2]] {
+    assert!(has_them(&[run(many - 1, 24, 1), run(1, 24, 2)], 2));
+    assert!(!has_them(&[run(many - 1, 24, 1), run(1, 24, 2)], 1));
+    for runs in [[run(many, 25, 1), run(1, 25, 2)], [run(many, 9, 1), run(1, 8, 2)], [run(many, 9, 1); 2]] {
         assert!(!has_them(&runs, 2));
     }
     let layout = Layout::with_ring_rows(&[vec![run(1, 8, 1)]], 0, 1).unwrap();
