@@ -128,6 +128,8 @@ pub enum Point {
     BeforeKeys,
     /// The log has the site's deal.
     Dealt,
+    /// The site has heard that this attempt sends only samples of its large tensors.
+    PlacedWithoutWords,
     MidUpload,
     /// All but the end of the upload is out, which is the end of its proof.
     BeforeLastByte,

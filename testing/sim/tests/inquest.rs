@@ -72,7 +72,7 @@ fn cheats_in_narrow_words_are_convicted_or_suspended_and_a_spike_is_counted_as_i
         record.iter().any(|it| it["request"]["upload"]["hash"] == *hash && it["reply"]["kind"] == "accepted")
     };
     assert!(spikes.filter(|spike| is_accepted(&spike["hash"])).count() >= 2);
-    assert!(report["repeated_rounds"]["wrapped"].as_u64() > Some(0), "{report:#}");
+    assert!(report["repeated_rounds"]["failed_check"].as_u64() > Some(0), "{report:#}");
 }
 
 #[test]

@@ -9,7 +9,7 @@ use crate::log::{Event, Line};
 use crate::record::{Fact, Flaw};
 use crate::rounds::{self, Round, Rounds};
 
-/// The inquest into the first may examine a row in which honest words wrapped. The second has words that cannot wrap.
+/// The first may have narrow words, whose failed check names nobody. The second has wide words.
 const MOST_LOST_ROUNDS: usize = 2;
 
 /// The kinds of garbage that spoil shares, for which a site may be convicted without having forged an upload.
@@ -59,13 +59,13 @@ fn losses_have_causes(run: &Run, rounds: &Rounds, found: &mut Findings) {
 }
 
 /// An inquest examines one row, so a round that exposes one cheat is not held against the others in it. The count begins
-/// again with each version, since a cheat that stops after one round can hide behind such a row.
+/// again with each version, since a cheat that spoils only narrow words is not named.
 fn within_two_rounds(run: &Run, rounds: &Rounds, found: &mut Findings) {
-    let (mut wrapped, mut lost) = (BTreeSet::new(), BTreeMap::<_, Vec<u64>>::new());
+    let (mut failed, mut lost) = (BTreeSet::new(), BTreeMap::<_, Vec<u64>>::new());
     for line in &run.log.lines {
         match &line.event {
-            Event::Recalibrated { round, cause } if cause == "wrapped" => _ = wrapped.insert(round),
-            Event::Aborted { round: number, reason } if reason == "garbage" || wrapped.contains(number) => {
+            Event::Recalibrated { round, cause } if cause == "failed_check" => _ = failed.insert(round),
+            Event::Aborted { round: number, reason } if reason == "garbage" || failed.contains(number) => {
                 let round = &rounds[number];
                 let cheats = cheats(run, round, line);
                 let is_explained = cheats.iter().any(|cheat| is_caught(run, cheat, *number))

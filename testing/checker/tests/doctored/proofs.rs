@@ -18,14 +18,14 @@ fn broken(doctor: impl FnOnce(&mut Story)) -> Vec<&'static str> {
     broken_by(doctor).into_iter().filter(is_ours).collect()
 }
 
-/// Adds a round on version 2 that these sites spoil. It ends as `wrapped` or as `garbage`.
+/// Adds a round on version 2 that these sites spoil. It ends as `failed_check` or as `garbage`.
 fn lose(story: &mut Story, round: u64, cheats: &[&str], end: &str) {
     story.round(round, 2);
     cheats.iter().for_each(|cheat| forge(story, round, cheat, false, Some("other_words")));
-    if end == "wrapped" {
+    if end == "failed_check" {
         story.append(json!({"kind": "recalibrated", "round": round, "cause": end}));
     }
-    let reason = if end == "wrapped" { "recalibrate" } else { end };
+    let reason = if end == "failed_check" { "recalibrate" } else { end };
     story.append(json!({"kind": "aborted", "round": round, "reason": reason}));
 }
 
@@ -105,7 +105,7 @@ fn a_flipped_bit_may_cost_its_round_but_convicts_nobody() {
 fn a_cheat_must_be_convicted_or_suspended_after_two_lost_rounds() {
     let after_two = |lines: &[Value]| {
         broken(|story| {
-            lose(story, 4, &["a"], "wrapped");
+            lose(story, 4, &["a"], "failed_check");
             lose(story, 5, &["a"], "garbage");
             story.append(json!({"kind": "inquest_opened", "round": 5}));
             lines.iter().for_each(|line| story.append(line.clone()));
@@ -116,14 +116,16 @@ fn a_cheat_must_be_convicted_or_suspended_after_two_lost_rounds() {
     assert_eq!(after_two(&[line("convicted", 5, "a"), closed.clone()]), [""; 0]);
     assert_eq!(after_two(&[line("suspended", 5, "a"), closed.clone()]), [""; 0]);
     assert_eq!(after_two(&[line("suspended", 5, "b"), closed]), ["blame.within_two_rounds"]);
-    breaks("blame.within_two_rounds", |story| (4..6).for_each(|round| lose(story, round, &["a"], "wrapped")));
+    breaks("blame.within_two_rounds", |story| {
+        (4..6).for_each(|round| lose(story, round, &["a"], "failed_check"))
+    });
 }
 
 #[test]
 fn a_third_lost_round_is_caught_unless_one_of_them_exposed_another_cheat() {
     let three = |cheats: &[&str]| {
         broken(|story| {
-            lose(story, 4, cheats, "wrapped");
+            lose(story, 4, cheats, "failed_check");
             lose(story, 5, cheats, "garbage");
             cheats[1..].iter().for_each(|other| story.append(line("convicted", 5, other)));
             lose(story, 6, &["a"], "garbage");

@@ -18,7 +18,7 @@ fn steady(quorum: usize) -> Alliance {
 }
 
 fn failed_checks(alliance: &Alliance) -> usize {
-    alliance.count(|it| matches!(it, Event::Recalibrated { cause: RepeatCause::Wrapped, .. }))
+    alliance.count(|it| matches!(it, Event::Recalibrated { cause: RepeatCause::FailedCheck, .. }))
 }
 
 fn inquests(alliance: &Alliance) -> usize {

@@ -10,15 +10,19 @@ use bytes::Bytes;
 use rand::{Rng, RngExt};
 use wardround_encoding::{Contribution, Encoding, Trained};
 use wardround_identity::{Digest, Kit};
+use wardround_plan::Tensors;
 use wardround_proofs::{Limits, Proven, Prover, Row, Rows, Statement};
 use wardround_protocol::{Placement, Upload, UploadFormat};
 use wardround_secagg::Masks;
 use wardround_words::Words;
 
 use super::actor::{Actor, Forged};
+use super::shape::has_only_samples;
 use crate::garbage::Signing;
 use crate::record::{Fact, Flaw, Forgery, Spike};
 use crate::scenario::{GarbageKind, Manner};
+
+const POINT_BYTES: usize = 32;
 
 /// All that a patched agent would have once its honest upload is ready.
 pub struct Forge<'a> {
@@ -36,11 +40,13 @@ pub struct Forge<'a> {
 }
 
 impl<'a> Forge<'a> {
-    /// There is none once the agent has left the round.
+    /// There is none once the agent has left the round, or in an attempt that has only samples.
     pub fn new(actor: &'a Actor, kit: &'a Kit, honest: &Signing) -> Option<Self> {
         let (upload, state) = (honest.upload.body.clone(), actor.state.borrow());
         let placement = state.newest.placement.clone().filter(|it| it.context.round == upload.round)?;
-        let format = actor.format(&state, &placement.context)?;
+        let format = actor
+            .format(&state, &placement.context)
+            .filter(|it| !has_only_samples(it, &placement.context))?;
         drop(state);
         let memory =
             wardround_site::stored_memory(&actor.host.folder.site_state(&actor.name))?.decrypted(&kit.key);
@@ -107,6 +113,9 @@ impl<'a> Forge<'a> {
     pub fn opposite(mut self) -> Option<Signing> {
         let (integers, class) = self.encoded()?;
         let flaw = self.commit_to(&Vec::from_iter(integers.into_iter().map(|integer| -integer)), class);
+        self.change_values(self.format.samples_row(), |samples| {
+            samples.iter_mut().for_each(|it| *it = it.wrapping_neg())
+        });
         flaw.is_none().then(|| self.sign())
     }
 
@@ -122,7 +131,11 @@ impl<'a> Forge<'a> {
         if norm(&|at| integers[at] as f64) == 0.0 {
             rows.iter().for_each(|row| integers[of_row(row)].fill(1));
         }
-        let bound = self.encoding()?.bound() / self.meaning_of_one(0)?.value * rows[0].weight as f64;
+        // The longest row is the least likely to have a piece's filling, which stands for nothing.
+        let longest = rows.iter().rev().max_by_key(|row| row.len)?;
+        let one = self.meaning_of_one(longest.first_value as usize)?.into_iter().flatten();
+        let bound =
+            self.encoding()?.bound() / one.map(|it| it * it).sum::<f64>().sqrt() * longest.weight as f64;
         let scale = factor * (bound + norm(&|_| 1.0)) / norm(&|at| integers[at] as f64);
         for integer in &mut integers[..of_row(rows.last()?).end] {
             let stretched = *integer as f64 * scale;
@@ -131,15 +144,26 @@ impl<'a> Forge<'a> {
         Some(self.commit_to(&integers, self.class_of_the_bound()?))
     }
 
-    /// Puts the site's whole bound into one value.
+    /// Puts the site's whole bound into one value. Narrow words get no more than `max_abs_update`, since only the real encoder can
+    /// round for them.
     fn spike(&mut self, rng: &mut impl Rng) -> Option<Spike> {
-        let index = rng.random_range(0..self.actor.host.world.scenario.parameters());
-        let one = self.meaning_of_one(index)?;
-        let mut integers = vec![0; self.format.layout().values() as usize];
-        integers[index] = (self.encoding()?.bound() / one.value) as i64;
+        let scenario = &self.actor.host.world.scenario;
+        let (mut tensor, mut element) = (0, rng.random_range(0..scenario.parameters()));
+        while element >= scenario.tensors[tensor].elements() {
+            (tensor, element) = (tensor + 1, element - scenario.tensors[tensor].elements());
+        }
+        let bound = self.encoding()?.bound() * (1.0 - 1e-6);
+        let allowed = f64::from(scenario.declared.max_abs_update.min(bound as f32));
+        let (mut integers, _, samples) = self.encode(&|of: usize, first: usize, values: &mut [f64]| {
+            let is_spike = |at: usize| (of, at) == (tensor, element);
+            (first..).zip(values).for_each(|(at, value)| *value = if is_spike(at) { allowed } else { 0.0 });
+        })?;
+        let value = if self.encoding()?.piece_runs() > 0 { allowed } else { bound };
+        integers.iter_mut().for_each(|integer| *integer = (*integer as f64 * (value / allowed)) as i64);
         let flaw = self.commit_to(&integers, self.class_of_the_bound()?);
         assert_eq!(flaw, None, "an update that is within its bound can be proven");
-        Some(Spike { value: integers[index] as f64 * one.value, ..one })
+        self.change(self.format.samples_row(), |words| *words = samples);
+        Some(Spike { tensor, element, value })
     }
 
     /// Reports half of the update's size.
@@ -170,7 +194,8 @@ impl<'a> Forge<'a> {
     fn flip_a_top_bit(&mut self) {
         let (world, layout) = (&self.actor.host.world, self.format.layout());
         let first: u32 = world.draws.of("hidden").at(self.honest.round).rng().random();
-        let index = (u64::from(first) + self.actor.site as u64) % world.scenario.parameters() as u64;
+        let values = self.rows_of_the_update().map(|row| row.len as u64).sum::<u64>().max(1);
+        let index = (u64::from(first) + self.actor.site as u64) % values;
         let row =
             layout.rows().find(|row| index < row.first_value + row.len as u64).expect("a row has each value");
         self.change_values(row.index, |values| {
@@ -196,7 +221,7 @@ impl<'a> Forge<'a> {
         match prover.prove(&self.masks.seeds(), Some(class), integers, rng) {
             Ok(proven) => self.proven = proven,
             Err(_) => {
-                self.proven.commitments.rotate_left(self.statement.commitment_bytes() / layout.row_count());
+                self.proven.commitments.rotate_left(POINT_BYTES);
                 return Some(Flaw::FalseProof);
             }
         }
@@ -215,8 +240,14 @@ impl<'a> Forge<'a> {
 
     /// The true integers of the trainer's update, and its size class. The agent's words have them only modulo their width.
     fn encoded(&self) -> Option<(Vec<i64>, usize)> {
-        let (update, layout) = (self.actor.state.borrow().newest.update.clone()?, self.format.layout());
-        let trained = Trained { update: &*update, base: &|_, _, old: &mut [f64]| old.fill(0.0) };
+        let update = self.actor.state.borrow().newest.update.clone()?;
+        self.encode(&*update).map(|(integers, class, _)| (integers, class))
+    }
+
+    /// The same for any update, with its samples.
+    fn encode(&self, update: &dyn Tensors) -> Option<(Vec<i64>, usize, Words)> {
+        let layout = self.format.layout();
+        let trained = Trained { update, base: &|_, _, old: &mut [f64]| old.fill(0.0) };
         let contribution =
             Contribution { trained, sums: &[], weight: self.weight(), seed: self.actor.site as u32 };
         let upload = self.encoding()?.encode(contribution).ok()?;
@@ -224,18 +255,14 @@ impl<'a> Forge<'a> {
         for row in layout.value_rows().map(|row| layout.row(row)) {
             upload.read(&row, &mut integers[row.first_value as usize..][..row.len]).ok()?;
         }
-        Some((integers, upload.class().into()))
+        Some((integers, upload.class().into(), upload.samples(&rand::random())))
     }
 
     /// The update that a 1 among zeros stands for, at this index of the site's integers.
-    fn meaning_of_one(&self, index: usize) -> Option<Spike> {
+    fn meaning_of_one(&self, index: usize) -> Option<Vec<Vec<f64>>> {
         let mut integers = vec![0; self.format.layout().values() as usize + self.format.layout().classes()];
         integers[index] = 1;
-        let update = self.encoding()?.site_update(&integers, self.weight()).ok()?.mean;
-        update.iter().enumerate().find_map(|(tensor, values)| {
-            let element = values.iter().position(|&value| value != 0.0)?;
-            Some(Spike { tensor, element, value: values[element] })
-        })
+        Some(self.encoding()?.site_update(&integers, self.weight()).ok()?.mean)
     }
 
     /// The least class that allows a site its whole bound.
@@ -244,7 +271,7 @@ impl<'a> Forge<'a> {
         classes.iter().position(|limit| Some(limit) == classes.last())
     }
 
-    /// The rows whose norm the bound limits. They have one integer for each parameter, and come first.
+    /// The rows whose norm the bound limits. They come first.
     fn rows_of_the_update(&self) -> impl Iterator<Item = Row> + use<> {
         let layout = self.format.layout().clone();
         layout.parts()[0].clone().map(move |row| layout.row(row))

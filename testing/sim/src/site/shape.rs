@@ -1,6 +1,6 @@
 //! What the simulator must know of a round's uploads in order to follow one.
 
-use wardround_protocol::{UploadFormat, WordRow};
+use wardround_protocol::{Context, UploadFormat, WordRow};
 use wardround_words::Words;
 
 #[derive(Clone, Default)]
@@ -12,6 +12,12 @@ pub struct Shape {
 }
 
 const RECORDED_WORDS: usize = 32;
+
+/// Whether an attempt only measures the levels of the large tensors. Their words come in the next.
+pub fn has_only_samples(format: &UploadFormat, context: &Context) -> bool {
+    context.plan.words == wardround_plan::Words::Samples
+        && format.planned().is_some_and(|encoding| !encoding.cut().pieces().is_empty())
+}
 
 impl Shape {
     /// For a site that dealt this weight.

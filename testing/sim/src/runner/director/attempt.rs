@@ -115,6 +115,11 @@ impl<Act> Attempt<Act> {
         self.take(|cue| cue.site.is_some_and(|site| !finishing.contains(&site)) && wanted(&cue.act))
     }
 
+    /// Drops the cues from the uploads' moments on whose acts can wait for the next attempt.
+    pub fn put_off(&mut self, can_wait: impl Fn(&Act) -> bool) {
+        self.cues.retain(|cue| cue.at < Moment::MidUpload || !can_wait(&cue.act));
+    }
+
     pub fn is_closed(&self) -> bool {
         self.latest >= Moment::IntakeClosed
     }

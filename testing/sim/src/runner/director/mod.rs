@@ -218,6 +218,9 @@ impl Director {
             if let (Point::Invited, Some(part)) = (ask.point, cast.parts.get(&ask.site)) {
                 self.sites.order(ask.site, SiteOrder::Play { round: ask.round, part: part.clone() });
             }
+            if ask.point == Point::PlacedWithoutWords {
+                self.script.wait_for_words(&self.stage.world.scenario, cast.version, attempt);
+            }
             if ask.point == Point::Closed {
                 self.meter.unmasking_begins().await;
             }

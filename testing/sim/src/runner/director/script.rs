@@ -6,7 +6,7 @@ use super::attempt::Attempt;
 use crate::record::{Fact, Recorder};
 use crate::runner::inject::senders::{Litter, Senders};
 use crate::runner::inject::strikes::{Blow, DROPOUT, Strike};
-use crate::scenario::{Among, Moment, Rounds, SiteAction, SiteEvent, Target, When};
+use crate::scenario::{Among, Moment, Rounds, Scenario, SiteAction, SiteEvent, Target, When};
 use crate::world::{Cast, World, seconds, site_name};
 
 /// What a cue sets off.
@@ -141,6 +141,22 @@ impl Script {
     /// An event for a first attempt that was aborted before its moment carries over to the next.
     pub fn is_due(&self, when: &When, cast: &Cast) -> bool {
         when.rounds.include(cast.version, cast.attempt) || self.is_owed(when, cast.version)
+    }
+
+    /// An event that happens once is meant for the uploads that carry the update. So if this attempt has only samples, the
+    /// event is still owed in the next. Senders of forged uploads send honest ones in this attempt.
+    pub fn wait_for_words(&mut self, scenario: &Scenario, version: u64, attempt: &mut Attempt<Act>) {
+        let is_once = |when: &When| matches!(when.rounds, Rounds::FirstAttempt { .. });
+        attempt.put_off(|act| match act {
+            Act::Fault(index) => is_once(&scenario.coordinator_faults[*index].when),
+            Act::Upkeep(index) => is_once(&scenario.upkeep[*index].when),
+            Act::PickSites(index) => is_once(&scenario.site_events[*index].when),
+            Act::Strike(strike) => scenario.whens().any(|when| when.label == strike.event && is_once(when)),
+            Act::CutOffLaggards(_) | Act::Litter(_) | Act::DeliverUpload { .. } => false,
+        });
+        for event in scenario.garbage.iter().filter(|event| event.kinds.iter().any(|kind| kind.is_forged())) {
+            self.happened.remove(&(event.when.label.clone(), version));
+        }
     }
 
     pub fn mark_happened(&mut self, event: &str, version: u64) {

@@ -18,7 +18,7 @@ use wardround_secagg::Secret;
 use wardround_site::{Link, ModelPieces, UploadPieces};
 
 use super::actor::Actor;
-use super::shape::Shape;
+use super::shape::{Shape, has_only_samples};
 use super::{inquest, mischief, shares};
 use crate::control::Point;
 use crate::record::{Fact, Reply, Request};
@@ -52,7 +52,7 @@ impl Link for Watched {
                         .send_modify(|state| state.charter = Some(invitation.charter.body.clone()));
                 }
                 SiteEvent::Committee(committee) => shares::note_committee(&self.actor, committee),
-                SiteEvent::Placement(placement) => note_placement(&self.actor, placement),
+                SiteEvent::Placement(placement) => note_placement(&self.actor, placement).await,
                 _ => {}
             }
         }
@@ -219,7 +219,7 @@ impl Watched {
     }
 }
 
-fn note_placement(actor: &Actor, placement: &Placement) {
+async fn note_placement(actor: &Actor, placement: &Placement) {
     let Some(format) = actor.format(&actor.state.borrow(), &placement.context) else { return };
     let round = placement.context.round;
     if let Some(encoding) = format.planned() {
@@ -231,6 +231,9 @@ fn note_placement(actor: &Actor, placement: &Placement) {
         // Only a hostile site pays for the memory.
         state.newest.placement = state.part.garbage.map(|_| Arc::new(placement.clone()));
     });
+    if has_only_samples(&format, &placement.context) {
+        actor.reach(round, Point::PlacedWithoutWords).await;
+    }
 }
 
 fn points_in(site_events: &SiteEvents) -> impl Iterator<Item = Point> + use<> {
