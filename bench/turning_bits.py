@@ -1,6 +1,6 @@
 """Trains a model at ten unequal sites, and has the next encoding encode every version's updates.
 
-    cargo build --release -p wardround-turning --example turning_bits
+    cargo build --release -p wardround-encoding --example turning_bits
     .venv-frameworks/bin/python bench/turning_bits.py gpt2 12 | target/release/examples/turning_bits
 
 The models are pretrained, and are downloaded from Hugging Face. The learning rate warms up and then decays.

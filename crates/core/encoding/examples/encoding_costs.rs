@@ -11,8 +11,10 @@ use std::time::Instant;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand_distr::{Distribution, Normal};
-use wardround_encoding::{Contribution, Encoding, Review, Trained, compact, width_of, words_of};
-use wardround_plan::{Forecast, LIFT, Size, Span, Terms, Weights};
+use wardround_encoding::{
+    Contribution, Encoding, Floats, IdleRows, Mean, Trained, compact, width_of, words_of,
+};
+use wardround_plan::{LIFT, Levels, Plan, Size, Terms, Weights};
 use wardround_proofs::{Row, Rows};
 use wardround_words::{Sign, Stream, Words};
 
@@ -26,10 +28,10 @@ fn main() -> Result<(), Box<dyn Error>> {
         vec![Vec::from_iter(normal.sample_iter(StdRng::seed_from_u64(seed)).take(len))]
     };
     let (update, base) = (draws(1, Normal::new(0.0, 3e-4)?), draws(2, Normal::new(0.0, 0.02)?));
-    let mut forecast = Forecast::default();
-    let error = Size::at_most(2e-8 * (len as f64).sqrt() * LIFT);
-    forecast.plan.tensors = vec![Some(Span { error, peak: Size::at_least(0.03 * LIFT) })];
-    let encoding = Encoding::new(&Terms::uniform([len], 1.0), &forecast.plan, Weights::of(WEIGHTS))?;
+    let levels = Levels { pieces: vec![Size::at_least(2e-4 * LIFT); len], extra_bits: 0 };
+    let plan = Plan { words: wardround_plan::Words::Forecast(levels), ..Plan::default() };
+    let terms = Terms { row_lens: vec![768], ..Terms::uniform([len], 1.0) };
+    let encoding = Encoding::new(&terms, &plan, Weights::of(WEIGHTS))?;
     let rows = Vec::from_iter(encoding.layout().value_rows().map(|index| encoding.layout().row(index)));
     let word = f64::from(rows[0].word_bits) / 8.0;
 
@@ -43,12 +45,22 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     let contribution =
         Contribution { trained: Trained { update: &update, base: &base }, sums: &[], weight: 100, seed: 0 };
-    report("prepare the upload", 12.0 * memory + 4.0 * (hash + aes), &mut || {
-        _ = black_box(encoding.encode(contribution))
-    });
+    let survey = || encoding.survey(contribution.trained, 0).expect("the update is valid");
+    report("survey and hash the update", 8.0 * memory + 4.0 * hash, &mut || _ = black_box(survey()));
+    let turn = || {
+        let (surveyed, mut own) = (survey(), update.clone());
+        let start = Instant::now();
+        let prepared =
+            encoding.prepare(surveyed, &base, |tensor| Floats::Single(std::mem::take(&mut own[tensor])));
+        (start.elapsed(), prepared.is_ok())
+    };
+    let turning = (0..3).map(|_| turn().0).min().unwrap_or_default().as_nanos() as f64 / len as f64;
+    println!("{:<32}{turning:>10.2}{:>10.2}", "add noise and turn", 12.0 * memory + 4.0 * aes);
     let (upload, mut integers) = (encoding.encode(contribution)?, vec![0; encoding.layout().columns()]);
-    report("make the integers", 8.0 * (memory + aes), &mut || {
-        rows.iter().for_each(|row| _ = upload.read(row, black_box(&mut integers[..row.len])));
+    report("take the samples", 0.0, &mut || _ = black_box(upload.samples(&[0; 32])));
+    let mut narrow = vec![0; integers.len()];
+    report("make the integers", 4.0 * (memory + aes), &mut || {
+        rows.iter().for_each(|row| _ = upload.read_narrow(row, black_box(&mut narrow[..row.len])));
     });
     report("pack them", word * memory, &mut || {
         rows.iter().for_each(|row| _ = black_box(Words::from_signed(width_of(row), &integers[..row.len])));
@@ -65,11 +77,6 @@ fn main() -> Result<(), Box<dyn Error>> {
         total.iter_mut().zip(&words).for_each(|(sum, it)| sum.add(it))
     });
 
-    let mut reports = [0; 96];
-    reports[usize::from(upload.class())] = WEIGHTS.len() as i64;
-    let Review::Open(opening) = encoding.review(&forecast, &reports, &WEIGHTS, 1) else {
-        return Err("the sum stayed closed".into());
-    };
     let sum = |row: &Row, integers: &mut [i64]| {
         words[row.index].read_signed(0, integers);
         Ok(())
@@ -77,9 +84,9 @@ fn main() -> Result<(), Box<dyn Error>> {
     report("unpack the sum", word * memory, &mut || {
         rows.iter().for_each(|row| _ = sum(row, black_box(&mut integers[..row.len])))
     });
-    report("unpack, decode and measure it", word * memory, &mut || {
-        rows.iter()
-            .for_each(|row| _ = black_box(opening.decode(&sum, row, |_, _, mean| _ = black_box(mean))));
+    let mean = encoding.mean(Weights::of(WEIGHTS), &sum, IdleRows::Cleared);
+    report("unpack it and turn it back", word * memory, &mut || {
+        (0..encoding.strips()).for_each(|strip| _ = mean.read(strip, &mut |_, _, mean| _ = black_box(mean)));
     });
     let (mut piece, mut bytes) = (vec![0.0; 4096], Vec::new());
     report("round a compact step", 5.5 * memory, &mut || {

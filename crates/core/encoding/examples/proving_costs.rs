@@ -1,6 +1,6 @@
-//! The processor time of proving what a site really uploads, in a study's first versions.
+//! The processor time of proving what a site really uploads, in a study's first attempts. The first and the third have only samples.
 //!
-//! Usage: `proving_costs VALUES [ENGINE] [RUNS] [VERSIONS]`. The model has four tensors with steps of different sizes, and
+//! Usage: `proving_costs VALUES [ENGINE] [RUNS] [ATTEMPTS]`. The model has four tensors with steps of different sizes, and
 //! twelve sites of one weight send the same update. The statement and the rows are the encoding's own, so the time of
 //! working out the rows for each of the prover's passes is counted. `RAYON_NUM_THREADS` sets the threads.
 
@@ -13,7 +13,7 @@ use rand::rngs::StdRng;
 use rand_distr::{Distribution, Normal};
 use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
-use wardround_encoding::{Contribution, Encoding, MARK_WIDTH, Review, Trained, Upload};
+use wardround_encoding::{Contribution, Encoding, IdleRows, Mean, Review, SAMPLE_WIDTH, Trained, Upload};
 use wardround_plan::{Forecast, Tensors, Terms, Weights};
 use wardround_proofs::{self as proofs, Engine, Instructions, Prover, Row, Rows, Seeds};
 use wardround_words::Words;
@@ -29,12 +29,12 @@ type Outcome<T> = Result<T, Box<dyn Error>>;
 fn main() -> Outcome<()> {
     let argument = |index: usize| env::args().nth(index);
     let count: usize =
-        argument(1).ok_or("usage: proving_costs VALUES [ENGINE] [RUNS] [VERSIONS]")?.parse()?;
+        argument(1).ok_or("usage: proving_costs VALUES [ENGINE] [RUNS] [ATTEMPTS]")?.parse()?;
     let name = argument(2).unwrap_or(Engine::fastest().name().into());
     let engine = Engine::available().into_iter().find(|it| it.name() == name).ok_or("no such engine here")?;
     let runs = argument(3).map_or(Ok(if count > 1 << 20 { 3 } else { 101 }), |it| it.parse())?;
-    let versions = argument(4).unwrap_or("1,3".into());
-    let versions: Vec<usize> = versions.split(',').map(str::parse).collect::<Result<_, _>>()?;
+    let attempts = argument(4).unwrap_or("1,5".into());
+    let attempts: Vec<usize> = attempts.split(',').map(str::parse).collect::<Result<_, _>>()?;
 
     let lengths = TENSORS.map(|(share, _)| count * share / 1000);
     let draws = |seed, deviation: fn(f32) -> f32| -> Outcome<Vec<Vec<f32>>> {
@@ -50,14 +50,14 @@ fn main() -> Outcome<()> {
 
     println!("{count} values, engine {name}: milliseconds of processor time, as median (least, wall)");
     let (terms, mut forecast) = (Terms::uniform(lengths, 1.0), Forecast::default());
-    for version in 1..=versions.iter().copied().fold(0, usize::max) {
+    for attempt in 1..=attempts.iter().copied().fold(0, usize::max) {
         let encoding = Encoding::new(&terms, &forecast.plan, Weights::of(WEIGHTS))?;
-        if versions.contains(&version) {
+        if attempts.contains(&attempt) {
             let mut shapes =
                 Vec::from_iter(encoding.layout().rows().map(|row| (row.run, row.word_bits, row.value_bits)));
             shapes.dedup();
             let shapes = Vec::from_iter(shapes.iter().map(|(_, words, values)| format!("{words}/{values}")));
-            println!("version {version}, bits of words/values: {}", shapes.join(" "));
+            println!("attempt {attempt}, bits of words/values: {}", shapes.join(" "));
             measure(engine, &encoding, contribution, runs)?;
         }
         forecast = next_forecast(&encoding, &forecast, &encoding.encode(contribution)?, &base)?;
@@ -112,12 +112,12 @@ fn next_forecast(
     let Review::Open(opening) = encoding.review(forecast, &reports, &WEIGHTS, 1) else {
         return Err("the sum stayed closed".into());
     };
-    let sizes: Result<Vec<_>, _> =
-        rows.par_iter().map(|row| opening.decode(&sum, row, |_, _, _| ())).collect();
-    let (sizes, mut marks) =
-        (Vec::from_iter(sizes?.into_iter().flatten()), Words::zeros(MARK_WIDTH, TENSORS.len()));
-    marks.add(&upload.marks(&[0; 32]));
-    Ok(opening.judge(&sizes, &marks, base, &[]).map_err(|repeat| repeat.cause.to_string())?.next)
+    let mean = encoding.mean(Weights::of(WEIGHTS), &sum, IdleRows::Kept);
+    let strips = (0..encoding.strips()).into_par_iter();
+    let sizes: Vec<_> = strips.map(|strip| mean.read(strip, &mut |_, _, _| ())).collect::<Result<_, _>>()?;
+    let mut samples = Words::zeros(SAMPLE_WIDTH, encoding.samples());
+    WEIGHTS.iter().for_each(|_| samples.add(&upload.samples(&[0; 32])));
+    Ok(opening.judge(&sizes.concat(), &samples, base, &[]).map_or_else(|repeat| repeat.next, |it| it.next))
 }
 
 /// Records the processor time of all threads, and the wall time, in milliseconds.

@@ -9,9 +9,8 @@ use std::error::Error;
 use std::io::{self, BufRead};
 
 use serde::Deserialize;
-use wardround_encoding::compact;
+use wardround_encoding::{Floats, compact};
 use wardround_plan::Terms;
-use wardround_turning::Floats;
 
 use crate::study::{Study, Training};
 
@@ -27,9 +26,12 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (mut input, mut line) = (io::stdin().lock(), String::new());
     input.read_line(&mut line)?;
     let Shapes { lengths, row_lens, weights, versions } = serde_json::from_str(&line)?;
-    let mut studies = [0.001, 0.1].map(|precision| Study {
-        row_lens: row_lens.clone(),
-        ..Study::new(Terms { precision, ..Terms::uniform(lengths.iter().copied(), 1.0) })
+    let mut studies = [0.001, 0.1].map(|precision| {
+        Study::new(Terms {
+            precision,
+            row_lens: row_lens.clone(),
+            ..Terms::uniform(lengths.iter().copied(), 1.0)
+        })
     });
     let values: usize = lengths.iter().sum();
     let unturned = values - studies[0].cut.tensors().map(|it| lengths[it.0]).sum::<usize>();
@@ -48,11 +50,13 @@ fn main() -> Result<(), Box<dyn Error>> {
             let (mut saved, precision) = (study.save(&training), study.terms.precision);
             let (of_upload, mut step) = (training.worst_error(&saved.mean), Vec::new());
             for (mean, &error) in saved.mean.iter_mut().zip(&saved.accepted.download_errors) {
-                compact::round(mean, error, &mut step);
+                if error > 0.0 {
+                    compact::round(mean, error, &mut step);
+                }
             }
             println!(
                 "version {version}, precision {precision}: {:.2} bits up, {:.2} down, error {:.2} then {:.2} of it, {:?}",
-                (saved.bits as usize + 64 * unturned * saved.attempts.len()) as f64 / values as f64,
+                saved.bits as f64 / values as f64,
                 (8 * step.len() + 32 * unturned) as f64 / values as f64,
                 of_upload / precision,
                 training.worst_error(&saved.mean) / precision,

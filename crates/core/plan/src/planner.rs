@@ -16,7 +16,7 @@ const HOLDS: [u8; 5] = [0, 1, 3, 7, 16];
 /// So many narrow versions in a row shorten the next hold by one step.
 const FORGIVEN_AFTER: u8 = 16;
 
-/// For so many versions after one that needed more digits, an idle tensor keeps those that it has.
+/// For so many versions after one that needed more digits, a small idle tensor keeps those that it has.
 const DIGIT_VERSIONS: u8 = 16;
 
 /// What a study has learned about its sums. The default has learned nothing, and suits a restore or going back too.
@@ -49,7 +49,7 @@ impl Planner {
         self.misfits < MOST_MISFITS
     }
 
-    /// Whether a tensor that nobody moves keeps its digits. It may be one that moves now and then.
+    /// Whether a small tensor that nobody moves keeps its digits. It may be one that moves now and then.
     pub fn keeps_digits(&self) -> bool {
         self.digit_versions_left > 0
     }

@@ -182,7 +182,9 @@ impl Opening<'_> {
 
     fn next_digits(&self, findings: &[Option<Finding>]) -> Vec<u8> {
         let keeps_digits = self.forecast.planner.keeps_digits();
-        self.digits(findings, |_, finding, before| {
+        self.digits(findings, |tensor, finding, before| {
+            // An idle tensor with pieces sends no words at all.
+            let keeps_digits = keeps_digits && self.encoding.grids.arrays[tensor].role == Role::Wide;
             finding.map_or(if keeps_digits { before } else { 0 }, |it| it.digits)
         })
     }

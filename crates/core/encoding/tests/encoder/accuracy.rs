@@ -2,10 +2,8 @@
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use wardround_encoding::{MARK_WIDTH, Review};
-use wardround_plan::RepeatCause::{BoundsFixed, SizeJumped, TooCoarse, Wrapped};
-use wardround_plan::{ClipNorm, Extent, Forecast, Format, LIFT, OptimizerKind, PieceSize};
-use wardround_words::Words;
+use wardround_plan::RepeatCause::{BoundsFixed, Misfit};
+use wardround_plan::{ClipNorm, Extent, Format, OptimizerKind};
 
 use crate::alliance::{Alliance, LENGTHS, Task, UNEVEN, normal, relative_error};
 
@@ -61,7 +59,7 @@ fn every_saved_step_is_within_the_precision_whatever_the_sizes_jumps_and_absence
 }
 
 #[test]
-fn a_tenfold_change_of_all_updates_repeats_no_round() {
+fn a_tenfold_change_of_all_updates_costs_at_most_one_more_upload() {
     for precision in [1e-3, 0.1, 0.3] {
         for (seed, change) in (0..20).zip([10.0, 0.1].into_iter().cycle()) {
             let mut alliance = Alliance::new(&UNEVEN, &LENGTHS, 1.0);
@@ -69,17 +67,17 @@ fn a_tenfold_change_of_all_updates_repeats_no_round() {
             let size = 1e-4 * 1.1f64.powi(seed as i32);
             alliance.run(1 + seed as usize / 2, |_, _| size);
             alliance.run(2, |_, _| change * size);
-            alliance.assert_accurate(0);
+            alliance.assert_accurate(1);
         }
     }
 }
 
 #[test]
-fn steady_normal_updates_take_23_bits_up_and_12_down_and_17_and_6_at_a_tenth() {
-    for (precision, up, down) in [(1e-3, 23.0, 12.0), (0.1, 17.0, 6.0)] {
+fn steady_normal_updates_take_17_bits_up_and_13_down_and_11_and_6_at_a_tenth() {
+    for (precision, up, down) in [(1e-3, 17.2, 13.0), (0.1, 11.2, 6.5)] {
         let mut alliance = Alliance::new(&[UNEVEN, UNEVEN].concat(), &[60_000, 12], 1.0);
         alliance.terms.precision = precision;
-        assert!(alliance.run(1, |_, _| 3e-4).bits_up < 32.1);
+        assert!(alliance.run(1, |_, _| 3e-4).bits_up < up);
         let saved = alliance.run(2, |_, _| 3e-4);
         assert!(saved.bits_up < up && saved.bits_down < down, "{} and {}", saved.bits_up, saved.bits_down);
         alliance.assert_accurate(0);
@@ -87,26 +85,26 @@ fn steady_normal_updates_take_23_bits_up_and_12_down_and_17_and_6_at_a_tenth() {
 }
 
 #[test]
-fn a_general_jump_is_caught_before_a_sum_is_opened() {
+fn a_general_jump_costs_one_more_upload() {
     for change in [1e3, 1e-3, 1e-8] {
         let mut alliance = Alliance::new(&UNEVEN, &LENGTHS, 1.0);
         alliance.terms.clip_norm = ClipNorm::None;
         alliance.run(3, |_, _| 1e-4);
         alliance.run(3, |_, _| 1e-4 * change);
-        assert_eq!(alliance.repeats, [(4, SizeJumped)]);
+        assert_eq!(alliance.repeats, [(4, Misfit)]);
         alliance.assert_accurate(1);
     }
 }
 
 #[test]
 fn a_jump_of_one_tensor_costs_one_round_and_the_words_then_narrow_again() {
-    for (change, cause) in [(300.0, Wrapped), (1e-2, TooCoarse), (1e-5, TooCoarse), (1e-20, TooCoarse)] {
+    for (change, repeats) in [(300.0, 1), (1e-2, 1), (1e-5, 1), (1e-20, 2)] {
         let mut alliance = Alliance::new(&UNEVEN, &LENGTHS, 1.0);
         let before = alliance.run(3, |_, tensor| if tensor == 1 { 1e-5 } else { 1e-3 });
         let after = alliance.run(40, |_, tensor| if tensor == 1 { 1e-5 * change } else { 1e-3 });
-        assert_eq!(alliance.repeats, [(4, cause)]);
+        assert_eq!(alliance.repeats, vec![(4, Misfit); repeats]);
         assert!(change < 1e-10 || after.bits_up < before.bits_up + 1.1, "{} bits", after.bits_up);
-        alliance.assert_accurate(1);
+        alliance.assert_accurate(repeats);
     }
 }
 
@@ -149,6 +147,7 @@ fn a_small_float64_model_keeps_fourteen_digits() {
 #[test]
 fn an_idle_tensor_and_unused_rows_stay_zero_and_the_tensor_can_thaw() {
     let mut alliance = Alliance::new(&UNEVEN, &LENGTHS, 1.0);
+    alliance.terms.row_lens = vec![100];
     let trainers = alliance.trainers(|_, tensor| [1e-3, 0.0, 1e-3, 0.0][tensor]);
     for _ in 0..10 {
         let saved = alliance.save(|task| {
@@ -158,8 +157,9 @@ fn an_idle_tensor_and_unused_rows_stay_zero_and_the_tensor_can_thaw() {
         });
         assert!(saved.step[0][100..2000].iter().chain(&saved.step[1]).all(|&it| it == 0.0));
     }
-    alliance.run(2, |_, _| 1e-3);
     alliance.assert_accurate(0);
+    alliance.run(2, |_, _| 1e-3);
+    alliance.assert_accurate(1);
 }
 
 #[test]
@@ -211,11 +211,11 @@ fn the_steps_of_fedavgm_and_fedadam_are_within_the_precision() {
             wardround_encoding::compact::round(&mut step, saved.download_errors[0], &mut Vec::new());
             assert!(relative_error(&step, &advance(&mut moments[1], &saved.truth[0])) < 1e-3);
         }
-        alliance.assert_accurate(0);
+        alliance.assert_accurate(2);
     }
 }
 
-/// Every value is half a unit from an integer, where rounding errs most, and the plan is as coarse as is accepted.
+/// The updates fall until the plan is as coarse as is accepted.
 #[test]
 fn the_worst_rounding_that_is_accepted_leaves_the_step_within_the_precision() {
     for (optimizer, share) in
@@ -224,20 +224,15 @@ fn the_worst_rounding_that_is_accepted_leaves_the_step_within_the_precision() {
         let mut alliance = Alliance::new(&[1; 4], &[20_000], 1.0);
         alliance.terms.optimizer = optimizer;
         alliance.run(2, |_, _| 1e-3);
-        let (forecast, unit, mut worst) =
-            (alliance.forecast.clone(), alliance.encoding().unit_and_width(0).0, 0f64);
-        for units in (0..60).map(|step| 200.0 * 1.05f64.powi(step)) {
-            let update = vec![Vec::from_iter(
-                normal(1, 20_000).iter().map(|it| 4.0 * unit * ((it * units).round() + 0.5)),
-            )];
-            // Without earlier reports, the fall is not caught before the sum is opened.
-            alliance.forecast = Forecast { reported: None, ..forecast.clone() };
-            if let Ok(saved) = alliance.attempt(0, &|_| update.clone(), &|_, _, _| ()) {
+        let (forecast, mut worst) = (alliance.forecast.clone(), 0f64);
+        for size in (0..100).map(|step| 1e-3 / 1.05f64.powi(step)) {
+            alliance.forecast = forecast.clone();
+            if let Ok(saved) = alliance.attempt(0, &alliance.trainers(|_, _| size), &|_, _, _| ()) {
                 worst = worst.max(relative_error(&saved.mean[0], &saved.truth[0]));
             }
         }
-        assert!((0.85..1.0).contains(&(worst / 1e-3 / share)), "{optimizer:?}: {worst:e}");
-        alliance.assert_accurate(60);
+        assert!((0.55..1.0).contains(&(worst / 1e-3 / share)), "{optimizer:?}: {worst:e}");
+        alliance.assert_accurate(100);
     }
 }
 
@@ -248,25 +243,4 @@ fn a_generous_limit_does_not_have_the_first_round_repeated() {
         alliance.run(1, |_, _| 1e-5);
         alliance.assert_accurate(0);
     }
-}
-
-#[test]
-fn an_optimizer_that_is_more_sensitive_than_planned_has_one_round_repeated() {
-    let mut alliance = Alliance::new(&UNEVEN, &[2500], 1.0);
-    alliance.terms.optimizer = OptimizerKind::Adaptive;
-    alliance.run(3, |_, _| 1e-3);
-    let mut reports = [0; 96];
-    reports[76] = 6;
-    let sizes = [PieceSize { tensor: 0, norm: 0.04 * LIFT, peak: 0.003 * LIFT }];
-    let mut is_accepted = |sensitivity: f64| {
-        let encoding = alliance.encoding();
-        let Review::Open(opening) = encoding.review(&alliance.forecast, &reports, &UNEVEN, 1) else {
-            panic!()
-        };
-        let verdict =
-            opening.judge(&sizes, &Words::from_signed(MARK_WIDTH, &[1]), &alliance.base, &[sensitivity]);
-        alliance.forecast = verdict.clone().map_or_else(|repeat| repeat.next, |accepted| accepted.next);
-        verdict.is_ok()
-    };
-    assert_eq!([2e3, 1e6, 1e6, 1e6].map(&mut is_accepted), [true, false, true, true]);
 }

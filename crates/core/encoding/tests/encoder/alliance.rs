@@ -4,7 +4,8 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand_distr::{Distribution, StandardNormal};
 use wardround_encoding::{
-    Clipped, Contribution, Encoding, MARK_WIDTH, Repeat, Review, Trained, Upload, bytes_of, compact, width_of,
+    Clipped, Contribution, Encoding, Repeat, Review, SAMPLE_WIDTH, Trained, Upload, bytes_of, compact,
+    width_of,
 };
 use wardround_plan::{Forecast, Format, RepeatCause, SMALL_MODEL, Tensors, Terms, Weights};
 use wardround_proofs::{Limits, Rows};
@@ -14,15 +15,15 @@ pub type Update = Vec<Vec<f64>>;
 
 pub const ZEROS: &dyn Tensors = &|_, _, values: &mut [f64]| values.fill(0.0);
 
-/// Two tensors that are forecast, and two that have 64 bits.
+/// Two tensors that have pieces, and two that have 64 bits.
 pub const LENGTHS: [usize; 4] = [3000, 1500, 40, 1];
 
-/// Three tensors that are forecast, and two that have 64 bits. Longer tensors have higher peaks.
+/// Three tensors that have pieces, and two that have 64 bits.
 pub const LONG_TENSORS: [usize; 5] = [20_000, 16_000, 4000, 100, 1];
 
 pub const UNEVEN: [u32; 6] = [5000, 3000, 2000, 700, 40, 1];
 
-/// A large model is planned whatever its length, so that tests can be quick.
+/// A large model has pieces whatever its length, so that tests can be quick.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Size {
     Small,
@@ -39,7 +40,8 @@ pub struct Task {
 /// What a site sends, which a patched agent may change.
 pub struct Sent {
     pub integers: Vec<i64>,
-    pub marks: Vec<i64>,
+    /// A move mark for each tensor, and then the samples of the pieces.
+    pub samples: Vec<i64>,
 }
 
 pub struct Alliance {
@@ -55,8 +57,11 @@ pub struct Alliance {
     /// Each site's named sums, if there are any.
     pub sums: Vec<Update>,
     pub version: u64,
+    /// An attempt that only measures the levels is not among them.
     pub repeats: Vec<(u64, RepeatCause)>,
-    /// The largest relative error in any tensor of a saved step.
+    /// The tensors that the verdict has named, each with its version.
+    pub unresolved: Vec<(u64, usize)>,
+    /// The largest relative error in any other tensor of a saved step.
     pub error: f64,
 }
 
@@ -74,6 +79,17 @@ pub struct Saved {
     pub bits_down: f64,
     /// The forecast if the opened sum had been lost.
     pub if_lost: Forecast,
+}
+
+impl Sent {
+    /// Claims to have moved a tensor, by its mark or by the first sample of its first piece.
+    pub fn mark(&mut self, encoding: &Encoding, tensor: usize) {
+        let (pieces, marks) = (encoding.cut().pieces(), self.samples.len() - encoding.cut().samples());
+        let first = pieces.iter().position(|piece| piece.tensor == tensor);
+        let at = first
+            .map_or(tensor, |first| marks + pieces[..first].iter().map(|it| it.samples()).sum::<usize>());
+        self.samples[at] = self.samples[at].wrapping_add(1);
+    }
 }
 
 impl Saved {
@@ -95,6 +111,7 @@ impl Alliance {
             sums: vec![Vec::new(); weights.len()],
             version: 1,
             repeats: Vec::new(),
+            unresolved: Vec::new(),
             error: 0.0,
         }
     }
@@ -159,7 +176,12 @@ impl Alliance {
         trainers: &dyn Fn(Task) -> Update,
         patch: &dyn Fn(Task, &Encoding, &mut Sent),
     ) -> Result<Saved, RepeatCause> {
-        self.play(attempt, trainers, patch).map_err(|Repeat { cause, next }| {
+        let mut played = self.play(attempt, trainers, patch);
+        if let Err(Repeat { cause: RepeatCause::NoLevels, next }) = played {
+            self.forecast = next;
+            played = self.play(attempt, trainers, patch);
+        }
+        played.map_err(|Repeat { cause, next }| {
             self.forecast = next;
             self.forecast.plan.clipping.is_fixed &= !(self.root_waives && cause == RepeatCause::BoundsFixed);
             self.repeats.push((self.version, cause));
@@ -170,6 +192,7 @@ impl Alliance {
     #[track_caller]
     pub fn assert_accurate(&self, most_repeats: usize) {
         assert!(self.error <= self.terms.precision, "the error is {:e}", self.error);
+        assert_eq!(self.unresolved, []);
         assert!(self.repeats.len() <= most_repeats, "{:?}", self.repeats);
     }
 
@@ -179,6 +202,7 @@ impl Alliance {
         trainers: &dyn Fn(Task) -> Update,
         patch: &dyn Fn(Task, &Encoding, &mut Sent),
     ) -> Result<Saved, Repeat> {
+        self.forecast.plan.rotation = blake3::hash(&self.version.to_le_bytes()).into();
         let encoding = self.encoding();
         let counted = Vec::from_iter((0..self.weights.len()).filter(|site| !self.absent.contains(site)));
         let weights = Vec::from_iter(counted.iter().map(|&site| self.weights[site]));
@@ -195,7 +219,7 @@ impl Alliance {
             let mut key = [0; 32];
             key[..8].copy_from_slice(&site.to_le_bytes());
             let mut sent =
-                Sent { integers: integers(&encoding, &upload), marks: upload.marks(&key).to_signed() };
+                Sent { integers: integers(&encoding, &upload), samples: upload.samples(&key).to_signed() };
             clipped.push(upload.clipped());
             let whole_norm = self.whole_norm(&update);
             norms.push(whole_norm);
@@ -252,8 +276,8 @@ impl Alliance {
                 bad_row = Some(row);
             }
         }
-        let mut marks = Words::zeros(MARK_WIDTH, self.base.len());
-        all_sent.iter().for_each(|sent| marks.add(&Words::from_signed(MARK_WIDTH, &sent.marks)));
+        let mut samples = Words::zeros(SAMPLE_WIDTH, encoding.samples());
+        all_sent.iter().for_each(|sent| samples.add(&Words::from_signed(SAMPLE_WIDTH, &sent.samples)));
 
         let reports = &sum[encoding.layout().values() as usize..];
         let opening = match encoding.review(&self.forecast, reports, weights, self.colluders) {
@@ -261,18 +285,23 @@ impl Alliance {
             Review::Repeat(repeat) => return Err(repeat),
             other => panic!("{other:?}"),
         };
+        opening.review_samples(&samples)?;
         if let Some(row) = bad_row {
-            assert!(!self.forecast.plan.has_safe_widths && row.word_bits < 64, "{row:?} has wrapped");
-            return Err(opening.wrapped());
+            assert!(row.run < encoding.piece_runs(), "{row:?} has wrapped");
+            let mut next = opening.forecast().clone();
+            next.note_failed_check();
+            return Err(Repeat { cause: RepeatCause::FailedCheck, next });
         }
         let decoded = opening.decode_all(&sum).unwrap();
-        let accepted = opening.judge(&decoded.sizes, &marks, &self.base, &[])?;
+        let accepted = opening.judge(&decoded.sizes, &samples, &self.base, &[])?;
         let (mut step, mut bytes) = (decoded.mean.clone(), Vec::new());
         for (tensor, (step, truth)) in step.iter_mut().zip(&truth).enumerate() {
             compact::round(step, accepted.download_errors[tensor], &mut bytes);
             let limit = self.terms.tensors[tensor].limit;
             let error = relative_error(step, &Vec::from_iter(truth.iter().map(|it| it.clamp(-limit, limit))));
-            if self.terms.tensors[tensor].is_real() {
+            if accepted.unresolved.contains(&tensor) {
+                self.unresolved.push((self.version, tensor));
+            } else if self.terms.tensors[tensor].is_real() {
                 self.error = self.error.max(error);
             }
         }

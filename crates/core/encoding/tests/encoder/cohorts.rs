@@ -1,4 +1,4 @@
-//! A study of many sites with two giants, of which each attempt draws a new cohort, and whose tensors differ in kind.
+//! A study of many sites with two giants, of which each version draws a new cohort, and whose tensors differ in kind.
 
 use rand::prelude::*;
 use rand_distr::{Exp1, LogNormal, StandardNormal, StudentT};
@@ -41,7 +41,7 @@ pub struct Study {
     pub counted: usize,
     /// The first few counted sites of each round multiply their updates by a factor.
     pub exaggerate: (usize, f32),
-    /// Its sites are the last attempt's cohort.
+    /// Its sites are the last version's cohort.
     pub alliance: Alliance,
     rng: SmallRng,
 }
@@ -78,9 +78,9 @@ impl Study {
         let (draws, alliance) =
             (Draws::new(&self.tensors, &self.weights, self.rng.random()), &mut self.alliance);
         let (few, factor) = self.exaggerate;
+        let mut cohort = Vec::from_iter(0..self.weights.len());
+        cohort.shuffle(&mut self.rng);
         for repeats in 0..10 {
-            let mut cohort = Vec::from_iter(0..self.weights.len());
-            cohort.shuffle(&mut self.rng);
             alliance.weights = cohort[..self.invited].iter().map(|&site| self.weights[site]).collect();
             alliance.sums.resize(self.invited, Vec::new());
             alliance.absent = (self.counted..self.invited).collect();

@@ -6,7 +6,7 @@
 use rand::prelude::*;
 use rand_distr::{Poisson, StandardNormal};
 use wardround_encoding::{Encoding, Trained, few_valued_tensors, noise};
-use wardround_plan::{Clipping, Extent, Format, Plan, Size, Span, Terms, Weights};
+use wardround_plan::{Clipping, Extent, Format, Plan, Terms, Weights};
 
 use crate::alliance::{encode_on, norm};
 
@@ -435,7 +435,7 @@ fn noise_in_gaps(
     round.updates[0] =
         round.old.iter().map(|&old| hand_over(train(old, rng.random_range(0.05..0.5)) - old)).collect();
     // A coordinator that lies would ask for the finest unit.
-    (round.weights, round.plan.tensors) = (vec![1], vec![Some(Span { error: Size::ZERO, peak: Size::ZERO })]);
+    (round.weights, round.plan.digits) = (vec![1], vec![u8::MAX]);
     let elements = round.sent_by(0).into_iter().zip(round.old.iter().zip(&round.updates[0]));
     let shares = Vec::from_iter(elements.map(|(sent, (&old, &update))| (sent - update) / gap(old, update)));
     norm(values(&shares)) / (LEN as f64).sqrt()

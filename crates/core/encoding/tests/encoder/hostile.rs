@@ -1,9 +1,10 @@
 //! A site that sends anything that it can prove gets no wrong step saved, and cannot stop a study.
 
 use rand::rngs::StdRng;
+use rand::seq::IndexedMutRandom;
 use rand::{RngExt, SeedableRng};
 use wardround_encoding::Encoding;
-use wardround_plan::{ClipNorm, RepeatCause};
+use wardround_plan::{ClipNorm, RepeatCause, Words};
 use wardround_proofs::Limits;
 
 use crate::accuracy::random_alliance;
@@ -35,10 +36,11 @@ fn any_provable_upload_leaves_the_step_accurate_and_the_repeats_few() {
             alliance.repeats.clear();
             alliance.save_with(&trainers, |task, encoding, sent| {
                 let rng = &mut StdRng::seed_from_u64(seed << 32 | task.version << 8 | task.attempt);
-                match rng.random_range(0..3) {
+                match rng.random_range(0..4) {
                     0 => spike(encoding, weight, sent, rng.random()),
-                    1 => sent.marks[rng.random_range(0..sizes.len())] = rng.random(),
-                    _ => sent.marks.fill(0),
+                    1 => *sent.samples.choose_mut(rng).unwrap() = rng.random(),
+                    2 => sent.mark(encoding, rng.random_range(0..sizes.len())),
+                    _ => sent.samples.fill(0),
                 }
             });
             assert!(alliance.repeats.len() <= 4, "seed {seed}: {:?}", alliance.repeats);
@@ -54,7 +56,7 @@ fn a_site_that_wraps_a_sum_whenever_it_can_buys_ever_fewer_repeats() {
     for (mut alliance, most_tightenings) in [(new().lenient(), 0), (new(), 4)] {
         let trainers = alliance.trainers(|_, _| 1e-4);
         for _ in 0..200 {
-            let is_safe = alliance.forecast.plan.has_safe_widths;
+            let is_safe = alliance.forecast.plan.words == Words::Wide;
             alliance.save_with(&trainers, |task, encoding, sent| {
                 if !is_safe && task.attempt == 0 {
                     spike(encoding, UNEVEN[0], sent, task.version);
@@ -65,7 +67,9 @@ fn a_site_that_wraps_a_sum_whenever_it_can_buys_ever_fewer_repeats() {
         assert!(
             alliance.repeats.extract_if(.., |it| it.1 == RepeatCause::Outlier).count() <= most_tightenings
         );
-        assert!(alliance.repeats.len() > 3 && alliance.repeats.iter().all(|it| it.1 == RepeatCause::Wrapped));
+        assert!(
+            alliance.repeats.len() > 3 && alliance.repeats.iter().all(|it| it.1 == RepeatCause::FailedCheck)
+        );
         alliance.assert_accurate(8);
     }
 }
@@ -83,7 +87,7 @@ fn false_marks_on_one_idle_tensor_after_another_buy_ever_fewer_repeats() {
             1e-3 * f64::from(tensor == 0 || task.site == 0 && tensor != target(task))
         });
         for _ in 0..200 {
-            alliance.save_with(&trainers, |task, _, sent| sent.marks[target(task)] = 1);
+            alliance.save_with(&trainers, |task, encoding, sent| sent.mark(encoding, target(task)));
         }
         assert!(alliance.repeats.len() > 3);
         alliance.assert_accurate(if attempts == 1 { 9 } else { 18 });
@@ -98,7 +102,8 @@ fn false_marks_make_an_upload_at_most_four_times_as_long() {
     let trainers = alliance
         .trainers(|task, tensor| 1e-3 * f64::from(tensor == 0 || task.site == 0 && tensor != target(task)));
     let usual = alliance.run(4, |_, _| 1e-3).bits_up;
-    let forced = alliance.save_with(&trainers, |task, _, sent| sent.marks[target(task)] = 1).bits_up;
+    let forced =
+        alliance.save_with(&trainers, |task, encoding, sent| sent.mark(encoding, target(task))).bits_up;
     assert!(forced <= 4.0 * usual, "{forced} bits a value, against {usual}");
 }
 
@@ -115,7 +120,7 @@ fn false_marks_and_inflated_steps_together_never_make_an_upload_four_times_as_lo
             (_, 0 | 1) => 1e-4,
             (site, _) => 1e-4 * f64::from(site == 0 && (task.version % 10 > 0 || tensor != target(task))),
         });
-        let mark = |task, _: &Encoding, sent: &mut Sent| sent.marks[target(task)] = 1;
+        let mark = |task, encoding: &Encoding, sent: &mut Sent| sent.mark(encoding, target(task));
         let most = (0..60).map(|_| alliance.save_with(&trainers, mark).bits_up).fold(0.0, f64::max);
         assert!(alliance.repeats.len() > 3 && most <= 4.0 * usual, "{most} bits a value, against {usual}");
         alliance.assert_accurate(18);
@@ -129,7 +134,7 @@ fn a_false_mark_on_a_large_idle_tensor_makes_an_upload_at_most_four_times_as_lon
     let mut alliance = Alliance::new(&[100; 4], &[5000; 2], 1.0);
     let trainers = alliance.trainers(|_, tensor| [1e-3, 0.0][tensor]);
     let usual = (0..3).map(|_| alliance.save(&trainers).bits_up).last().unwrap();
-    let forced = alliance.save_with(&trainers, |_, _, sent| sent.marks[1] = 1).bits_up;
+    let forced = alliance.save_with(&trainers, |_, encoding, sent| sent.mark(encoding, 1)).bits_up;
     assert!(forced <= 320.0, "{forced} bits are more than the documents admit");
     assert!(forced <= 4.0 * usual, "known issue: repeats-on-purpose: {forced} bits a value, against {usual}");
 }
@@ -142,7 +147,7 @@ fn a_site_cannot_buy_a_repeat_for_each_of_many_large_idle_tensors() {
     let trainers = alliance
         .trainers(|task, tensor| 1e-3 * f64::from(tensor < 64 || task.site == 0 && tensor != target(task)));
     alliance.run(3, |_, _| 1e-3);
-    alliance.save_with(&trainers, |task, _, sent| sent.marks[target(task)] = 1);
+    alliance.save_with(&trainers, |task, encoding, sent| sent.mark(encoding, target(task)));
     alliance.assert_accurate(128 / 32 + 1);
 }
 
@@ -153,19 +158,19 @@ fn a_site_cannot_cancel_the_marks_of_others_and_a_false_one_costs_one_repeat() {
         let trainers = alliance
             .trainers(|task, tensor| if tensor == 0 { 1e-3 } else { step * f64::from(task.site != 0) });
         for _ in 0..20 {
-            alliance.save_with(&trainers, |_, _, sent| sent.marks[1..].fill(forged));
+            alliance.save_with(&trainers, |_, _, sent| sent.samples[1..4].fill(forged));
         }
         alliance.assert_accurate(1);
     }
 }
 
 #[test]
-fn after_a_wrap_the_whole_cohorts_bounds_fit_every_row() {
+fn after_a_failed_check_the_whole_cohorts_bounds_fit_every_row() {
     for seed in 0..50 {
         let mut alliance = random_alliance(&mut StdRng::seed_from_u64(seed));
         let limits = alliance.terms.tensors.clone();
         alliance.run(3, |_, tensor| 1e-4 * limits[tensor].limit);
-        alliance.forecast.plan.has_safe_widths = true;
+        alliance.forecast.note_failed_check();
         assert_safe(&alliance.encoding(), &alliance.weights);
     }
 }
@@ -212,7 +217,7 @@ fn a_site_that_lowers_the_floor_of_one_idle_tensor_after_another_buys_ever_fewer
         alliance.base[1..].fill(vec![1e-4; 2]);
         let trainers = alliance.trainers(|_, tensor| 1e-3 * f64::from(tensor == 0));
         for target in 1..=60 {
-            alliance.save_with(&trainers, |_, _, sent| sent.marks[target] = 1);
+            alliance.save_with(&trainers, |_, encoding, sent| sent.mark(encoding, target));
             alliance.base[target + 1][0] = 0.0;
         }
         alliance.assert_accurate(7);
@@ -247,7 +252,7 @@ fn a_site_that_swings_the_median_report_buys_ever_fewer_repeats() {
             .trainers(|task, tensor| f64::from(tensor == 0) * if task.site < small { 1e-6 } else { 1e-3 });
         for _ in 0..200 {
             alliance.save_with(&trainers, |task, encoding, sent| {
-                sent.marks[1] = 1;
+                sent.mark(encoding, 1);
                 if task.version % 2 == 0 {
                     sent.integers[encoding.layout().values() as usize..].fill(0);
                     *sent.integers.last_mut().unwrap() = 1;
@@ -267,7 +272,7 @@ fn one_false_mark_or_tiny_step_in_a_frozen_tensor_makes_uploads_long_for_only_a_
         let honest = alliance.trainers(|_, tensor| [1e-3, 0.0][tensor]);
         let hostile = alliance.trainers(|task, tensor| [1e-3, tiny_step * f64::from(task.site == 0)][tensor]);
         let usual = (0..3).map(|_| alliance.save(&honest).bits_up).last().unwrap();
-        let raised = alliance.save_with(&hostile, |_, _, sent| sent.marks[1] = 1).bits_up;
+        let raised = alliance.save_with(&hostile, |_, encoding, sent| sent.mark(encoding, 1)).bits_up;
         let later = (0..9).map(|_| alliance.save(&honest).bits_up).last().unwrap();
         assert!(raised > 2.0 * usual && later < usual + 1.0, "{usual}, then {raised}, then {later} bits");
         assert!(alliance.repeats.len() <= 2, "{:?}", alliance.repeats);
@@ -281,8 +286,11 @@ fn a_false_mark_that_is_renewed_buys_ever_fewer_repeats() {
         let mut alliance = Alliance::new(&[100; 4], &[1100, 1200], 1.0);
         let trainers = alliance.trainers(|_, tensor| [1e-3, 0.0][tensor]);
         for _ in 0..200 {
-            alliance
-                .save_with(&trainers, |task, _, sent| sent.marks[1] = i64::from(task.version % period == 0));
+            alliance.save_with(&trainers, |task, encoding, sent| {
+                if task.version % period == 0 {
+                    sent.mark(encoding, 1)
+                }
+            });
         }
         alliance.assert_accurate(200 / 17 + 1);
     }

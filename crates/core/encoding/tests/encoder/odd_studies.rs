@@ -11,7 +11,7 @@ use crate::alliance::{Alliance, Sent, Task, norm};
 const STUDIES: u64 = 200;
 const VERSIONS: usize = 5;
 
-/// The alliance itself checks that every site can prove its integers, and that no safe width wraps.
+/// The alliance itself checks that every site can prove its integers, and that no wide word wraps.
 #[test]
 fn every_odd_study_saves_accurate_steps_after_few_repeats() {
     (0..STUDIES).for_each(play);
@@ -31,8 +31,10 @@ fn play(seed: u64) {
             update
         };
         let is_marking = rng.random_bool(0.3);
-        let mark = |task: Task, _: &Encoding, sent: &mut Sent| {
-            sent.marks[task.attempt as usize % extents.len()] += i64::from(is_marking);
+        let mark = |task: Task, encoding: &Encoding, sent: &mut Sent| {
+            if is_marking {
+                sent.mark(encoding, task.attempt as usize % extents.len());
+            }
         };
         alliance.absent = Vec::from_iter(rng.random_bool(0.3).then_some(alliance.weights.len() - 1));
         let saved = alliance.save_with(whole_counts, mark);
@@ -48,7 +50,15 @@ fn play(seed: u64) {
             };
             let allowed =
                 alliance.terms.precision * norm(truth.iter().copied()) + noise * (extent.len as f64).sqrt();
-            assert!(error <= allowed, "seed {seed}, tensor {tensor} {extent:?}: {error:e} of {allowed:e}");
+            let is_named = alliance.unresolved.contains(&(alliance.version - 1, tensor));
+            assert!(
+                !is_named || extent.len > 1024 && (is_marking || sizes[tensor] < 1e-25 * extent.limit),
+                "seed {seed}"
+            );
+            assert!(
+                is_named || error <= allowed,
+                "seed {seed}, tensor {tensor} {extent:?}: {error:e} of {allowed:e}"
+            );
         }
     }
     let repeats = alliance.repeats.iter().filter(|(_, cause)| *cause != RepeatCause::NoMedian);

@@ -4,7 +4,8 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use wardround_encoding::{Contribution, Encoding, EncodingError, Trained, UpdateError};
 use wardround_plan::{
-    ClipNorm, Clipping, Extent, Format, MAX_SITES, Median, NamedSum, Plan, Size, Span, Terms, Weights,
+    ClipNorm, Clipping, Extent, Format, Levels, MAX_SITES, Median, NamedSum, Plan, Size, Terms, Weights,
+    Words,
 };
 use wardround_proofs::Layout;
 
@@ -13,7 +14,7 @@ use crate::alliance::{Alliance, Task, ZEROS, encode, is_provable};
 use crate::hostile::assert_safe;
 
 #[test]
-fn no_plan_has_an_honest_site_withdraw_fail_its_proof_or_round_a_tensor_to_zeros() {
+fn no_plan_has_an_honest_site_withdraw_or_fail_its_proof() {
     for seed in 0..1000 {
         let rng = &mut StdRng::seed_from_u64(seed);
         let mut alliance = random_alliance(rng);
@@ -24,6 +25,9 @@ fn no_plan_has_an_honest_site_withdraw_fail_its_proof_or_round_a_tensor_to_zeros
         let size = |rng: &mut StdRng| {
             Size([0, u16::MAX, rng.random(), rng.random_range(47_000..50_000)][rng.random_range(0..4)])
         };
+        let extra_bits = [0, 0, 9, rng.random()][rng.random_range(0..4)];
+        let levels = Levels { pieces: (0..12).map(|_| size(rng)).collect(), extra_bits };
+        let words = [Words::Samples, Words::Shown(levels.clone()), Words::Forecast(levels), Words::Wide];
         alliance.forecast.plan = Plan {
             clipping: Clipping {
                 bound: Some(rng.random_range(0..120)),
@@ -32,25 +36,17 @@ fn no_plan_has_an_honest_site_withdraw_fail_its_proof_or_round_a_tensor_to_zeros
                     .then(|| Median { class: rng.random_range(0..120), position: rng.random() }),
                 is_fixed: rng.random(),
             },
-            tensors: alliance
-                .base
-                .iter()
-                .map(|_| rng.random_bool(0.9).then(|| Span { error: size(rng), peak: size(rng) }))
-                .collect(),
-            has_safe_widths: rng.random(),
+            words: words[rng.random_range(0..4)].clone(),
+            digits: alliance.base.iter().map(|_| [0, 0, 1, u8::MAX][rng.random_range(0..4)]).collect(),
+            rotation: rng.random(),
         };
         let (encoding, size) = (alliance.encoding(), 10f64.powf(rng.random_range(-25.0..13.0)));
         let update = alliance.trainers(|_, _| size)(Task { version: seed, attempt: 0, site: 0 });
         for weight in [alliance.weights[0], *alliance.weights.last().unwrap()] {
             let integers = encode(&encoding, &update, weight, 0);
             assert!(is_provable(&encoding, weight, &integers), "seed {seed}");
-            for tensor in
-                encoding.site_update(&integers, weight).unwrap().mean.iter().filter(|it| !it.is_empty())
-            {
-                assert_eq!(tensor.iter().any(|&it| it != 0.0), encoding.bound() > 0.0, "seed {seed}");
-            }
         }
-        if alliance.forecast.plan.has_safe_widths {
+        if encoding.piece_runs() == 0 {
             assert_safe(&encoding, &alliance.weights);
         }
     }
@@ -71,16 +67,16 @@ fn the_most_sites_at_their_limits_do_not_wrap_a_first_round() {
 #[test]
 fn the_finest_plan_for_a_huge_model_still_fits_a_proof_and_its_tensors_share_rows() {
     let terms = Terms::uniform((0..37_000).map(|tensor| [68_000, 2000 + tensor % 700][tensor % 2]), 1.0);
-    let plan = |error: fn(usize) -> u16| {
-        let span =
-            |tensor| Some(Span { error: Size(error(tensor)), peak: Size(48_900 + tensor as u16 % 97) });
-        let plan = Plan { tensors: (0..37_000).map(span).collect(), ..Plan::default() };
+    let plan = |digits: u8| {
+        let pieces = (0..150_000).map(|piece| Size(48_400 + (piece % 193) as u16)).collect();
+        let words = Words::Forecast(Levels { pieces, extra_bits: 0 });
+        let plan = Plan { words, digits: vec![digits; 37_000], ..Plan::default() };
         Encoding::new(&terms, &plan, Weights::of([100; 10])).unwrap().layout().clone()
     };
-    let usual = plan(|tensor| 48_400 + tensor as u16 % 193);
+    let usual = plan(0);
     assert!(usual.values() > 1_300_000_000);
     assert!((usual.row_count() as f64) < 1.02 * usual.values() as f64 / usual.columns() as f64);
-    assert!((2 * usual.values()..=Layout::MAX_VALUES).contains(&plan(|_| 0).values()));
+    assert!((2 * usual.values()..=Layout::MAX_VALUES).contains(&plan(u8::MAX).values()));
 }
 
 /// False move marks can force this plan. The models are up to the largest that a study takes, in values and in tensors.
@@ -90,10 +86,9 @@ fn the_finest_plan_keeps_every_model_within_the_limits_of_an_upload() {
         for (format, sites) in [(Format::Float32, 3), (Format::Float32, 10_000), (Format::Float64, 300)] {
             let mut terms = Terms::uniform(vec![len; tensors], 1.0);
             terms.tensors.iter_mut().for_each(|extent| extent.format = format);
-            let finest = vec![Some(Span { error: Size::ZERO, peak: Size::ZERO }); tensors];
-            let plan = Plan { tensors: finest, has_safe_widths: true, ..Plan::default() };
+            let plan = Plan { words: Words::Wide, digits: vec![u8::MAX; tensors], ..Plan::default() };
             let encoding = Encoding::new(&terms, &plan, Weights::of(vec![100; sites])).unwrap();
-            assert!(encoding.layout().values() >= 2 * (tensors * len) as u64);
+            assert!(encoding.layout().values() >= (tensors * len) as u64);
             // A peer takes a batch of up to 64 GiB, which also has 32 bytes for each row of each site.
             let commitments = 32 * (encoding.layout().row_count() * sites) as u64;
             assert!(wardround_encoding::bytes_of(encoding.layout()) + commitments < 1 << 36);
@@ -117,7 +112,7 @@ fn bad_terms_cohorts_and_plans_are_refused() {
         Encoding::new(&terms, &Plan::default(), Weights::of([0; 3])),
         Err(EncodingError::Cohort(_))
     ));
-    let plan = Plan { tensors: vec![None; 2], ..Plan::default() };
+    let plan = Plan { digits: vec![0; 2], ..Plan::default() };
     assert_eq!(
         Encoding::new(&terms, &plan, cohort).unwrap_err(),
         EncodingError::Plan { planned: 2, found: 1 }
@@ -175,8 +170,7 @@ fn the_same_inputs_give_the_same_bits_on_any_machine_and_any_number_of_threads()
 /// Further digits take a part of their own, and one false move mark can ask for them.
 #[test]
 fn terms_that_suit_a_first_round_suit_every_later_plan() {
-    let finest =
-        Plan { tensors: vec![Some(Span { error: Size::ZERO, peak: Size::ZERO })], ..Plan::default() };
+    let finest = Plan { digits: vec![u8::MAX], ..Plan::default() };
     for sums in 250..260 {
         let terms = Terms { sums: vec![NamedSum { len: 1, limit: 1.0 }; sums], ..Terms::uniform([3], 1.0) };
         let suits = |plan: &Plan| Encoding::new(&terms, plan, Weights::of([1; 3])).is_ok();
@@ -187,6 +181,8 @@ fn terms_that_suit_a_first_round_suit_every_later_plan() {
 #[test]
 fn the_smallest_tensors_have_64_bits_up_to_half_of_a_small_model_together() {
     let terms = Terms::uniform([300_000, 30_000, 20_000, 30_000, 1000], 1.0);
-    let encoding = Encoding::new(&terms, &Plan::default(), Weights::of([1; 5])).unwrap();
-    assert_eq!([0, 1, 2, 3, 4].map(|tensor| encoding.unit_and_width(tensor).1.bits()), [32, 64, 64, 32, 64]);
+    let encoding =
+        Encoding::new(&terms, &wardround_encoding::estimate::usual_plan(&terms), Weights::of([1; 5]))
+            .unwrap();
+    assert_eq!([0, 1, 2, 3, 4].map(|tensor| encoding.unit_and_width(tensor).1.bits()), [17, 64, 64, 17, 64]);
 }

@@ -3,7 +3,8 @@
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use wardround_encoding::{
-    Contribution, Decoded, Encoding, MARK_WIDTH, NoisedEncoding, Repeat, Review, Trained, width_of, words_of,
+    Contribution, Decoded, Encoding, NoisedEncoding, Repeat, Review, SAMPLE_WIDTH, Trained, width_of,
+    words_of,
 };
 use wardround_plan::{Extent, Format, NamedSum, NoiseScale, RepeatCause, Terms};
 use wardround_proofs::{
@@ -57,7 +58,7 @@ impl Masks {
     }
 }
 
-/// A node's sums of words and of commitments. The move marks are one more row of words.
+/// A node's sums of words and of commitments. The samples are one more row of words.
 struct Node {
     layout: Layout,
     total: Total,
@@ -65,9 +66,9 @@ struct Node {
 }
 
 impl Node {
-    fn new(layout: &Layout, marks: usize) -> Self {
+    fn new(layout: &Layout, samples: usize) -> Self {
         let words = layout.rows().map(|row| Words::zeros(width_of(&row), row.len));
-        let words = words.chain([Words::zeros(MARK_WIDTH, marks)]).collect();
+        let words = words.chain([Words::zeros(SAMPLE_WIDTH, samples)]).collect();
         Self { layout: layout.clone(), total: Total::new(layout, CONTEXT), words }
     }
 
@@ -112,7 +113,7 @@ enum Outcome {
 /// Site 0 masks its first row `boost` times over, behind honest commitments.
 fn attempt(alliance: &mut Alliance, updates: &[Update], boost: usize) -> Outcome {
     let (encoding, rng) = (alliance.encoding(), &mut StdRng::seed_from_u64(1));
-    let (layout, mut node) = (encoding.layout(), Node::new(encoding.layout(), alliance.base.len()));
+    let (layout, mut node) = (encoding.layout(), Node::new(encoding.layout(), encoding.samples()));
     for (site, update) in (0..).zip(updates) {
         let (weight, trained) = (WEIGHTS[site as usize], Trained { update, base: &alliance.base });
         let upload =
@@ -125,7 +126,7 @@ fn attempt(alliance: &mut Alliance, updates: &[Update], boost: usize) -> Outcome
         (1..boost)
             .filter(|_| site == 0)
             .for_each(|_| rows[0].add(&words_of(&upload, &layout.row(0)).unwrap()));
-        node.receive(site, rows.into_iter().chain([upload.marks(&[site as u8; 32])]));
+        node.receive(site, rows.into_iter().chain([upload.samples(&[site as u8; 32])]));
     }
     match open(alliance, &encoding, &node, rng) {
         Ok(decoded) => {
@@ -161,18 +162,23 @@ fn open(
         Review::Repeat(it) => return Err(repeat(it)),
         other => panic!("{other:?}"),
     };
+    let samples = node.unmasked(layout.row_count());
+    opening.review_samples(&samples).map_err(&mut repeat)?;
     let decoded = match node.check(layout.value_rows(), rng) {
         Ok(sum) => opening.decode_all(&sum).unwrap(),
-        Err(SumError::MayHaveWrapped { .. }) => return Err(repeat(opening.wrapped())),
+        Err(SumError::MayHaveWrapped { .. }) => {
+            let mut next = opening.forecast().clone();
+            next.note_failed_check();
+            return Err(repeat(Repeat { cause: RepeatCause::FailedCheck, next }));
+        }
         Err(SumError::Spoiled { row }) => return Err(Outcome::Blame { row }),
         Err(other) => panic!("{other}"),
     };
-    let marks = node.unmasked(layout.row_count());
-    alliance.forecast = opening.judge(&decoded.sizes, &marks, &alliance.base, &[]).map_err(repeat)?.next;
+    alliance.forecast = opening.judge(&decoded.sizes, &samples, &alliance.base, &[]).map_err(repeat)?.next;
     Ok(decoded)
 }
 
-/// Two tensors that are forecast, a small one in float64, a counter and a named sum.
+/// Two tensors that have pieces, a small one in float64, a counter and a named sum.
 fn alliance() -> Alliance {
     let mut alliance = Alliance::new(&WEIGHTS, &[1300, 1100, 14, 1], 1.0);
     alliance.terms.tensors[2].format = Format::Float64;
@@ -189,17 +195,20 @@ fn play(alliance: &mut Alliance, sizes: [f64; 3], boost: usize) -> Outcome {
         [&trainers(Task { version: alliance.version, attempt: 0, site })[..3], &[vec![2000.0]]].concat()
     };
     let updates = Vec::from_iter((0..COUNTED as usize).map(update));
-    attempt(alliance, &updates, boost)
+    match attempt(alliance, &updates, boost) {
+        Outcome::Repeated(RepeatCause::NoLevels) => attempt(alliance, &updates, boost),
+        outcome => outcome,
+    }
 }
 
 #[test]
-fn proven_rounds_save_accurate_steps_and_recover_from_a_wrap_and_from_a_coarse_unit() {
+fn proven_rounds_save_accurate_steps_and_recover_from_narrow_words_and_from_a_coarse_unit() {
     let alliance = &mut alliance();
     for _ in 0..3 {
         assert_eq!(play(alliance, [1e-3, 1e-5, 1e-3], 1), Outcome::Saved);
     }
-    assert!(alliance.encoding().unit_and_width(1).1.bits() <= 22);
-    for (sizes, cause) in [([1e-3; 3], RepeatCause::Wrapped), ([1e-3, 1e-3, 1e-50], RepeatCause::TooCoarse)] {
+    assert!(alliance.encoding().unit_and_width(1).1.bits() <= 17);
+    for (sizes, cause) in [([1e-3; 3], RepeatCause::Misfit), ([1e-3, 1e-3, 1e-50], RepeatCause::Misfit)] {
         assert_eq!(play(alliance, sizes, 1), Outcome::Repeated(cause));
         assert_eq!(play(alliance, sizes, 1), Outcome::Saved);
     }
@@ -210,7 +219,7 @@ fn a_boost_behind_honest_commitments_is_never_saved_and_is_blamed_within_two_rou
     let alliance = &mut alliance();
     (alliance.terms.tensors[2].len, alliance.base[2]) = (1200, vec![0.0; 1200]);
     assert_eq!(play(alliance, [1e-3; 3], 1), Outcome::Saved);
-    assert_eq!(play(alliance, [1e-3; 3], 20), Outcome::Repeated(RepeatCause::Wrapped));
+    assert_eq!(play(alliance, [1e-3; 3], 20), Outcome::Repeated(RepeatCause::FailedCheck));
     assert_eq!(play(alliance, [1e-3; 3], 20), Outcome::Blame { row: 0 });
 }
 

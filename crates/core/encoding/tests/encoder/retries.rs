@@ -56,7 +56,7 @@ fn open_and_lose(alliance: &mut Alliance, trainers: impl Fn(Task) -> Update) -> 
             return open_and_lose(alliance, trainers);
         }
         Ok(saved) => alliance.forecast = saved.if_lost,
-        Err(cause) => assert_eq!((cause, alliance.repeats.drain(..).len()), (RepeatCause::Wrapped, 1)),
+        Err(cause) => assert_eq!((cause, alliance.repeats.drain(..).len()), (RepeatCause::Misfit, 1)),
     }
     encoding
 }
@@ -129,7 +129,7 @@ fn two_opened_sums_differ_by_rounding_alone() {
         (0..8).for_each(|site| assert_sent_alike(site, trainers, &first, encoding))
     };
     assert_eq!(alliance.save_with(trainers, alike).outliers(), 1);
-    assert!(matches!(alliance.repeats[0].1, RepeatCause::TooCoarse | RepeatCause::Wrapped));
+    assert!(matches!(alliance.repeats[0].1, RepeatCause::Misfit | RepeatCause::FailedCheck));
     alliance.assert_accurate(2);
 }
 
@@ -267,14 +267,15 @@ fn no_random_forgeries_have_a_site_clipped_differently_in_two_sums_on_one_model(
             let encoding = alliance.encoding();
             let forge = |_, encoding: &Encoding, sent: &mut Sent| {
                 overstate(encoding, sent, classes);
-                sent.marks[tensor] = mark;
+                sent.samples[tensor] = mark;
+                sent.mark(encoding, tensor);
             };
             match alliance.attempt(0, &trainers, &forge) {
                 Ok(saved) => {
                     *(if saved.clipped[7].factor < 1.0 { &mut clipped } else { &mut unclipped }) += 1;
                     alliance.forecast = saved.if_lost;
                 }
-                Err(RepeatCause::TooCoarse | RepeatCause::Wrapped) => (),
+                Err(RepeatCause::Misfit | RepeatCause::FailedCheck) => (),
                 Err(_) => continue,
             }
             assert_sent_alike(7, &trainers, first_sum.get_or_insert(encoding.clone()), &encoding);

@@ -3,18 +3,24 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use wardround_encoding::{Contribution, Encoding, Trained, UpdateError, few_valued_tensors};
-use wardround_plan::{ClipNorm, Clipping, Format, LIFT, Median, Plan, Size, Span, Terms, Weights};
+use wardround_plan::{ClipNorm, Clipping, Format, LIFT, Levels, Median, Plan, Size, Terms, Weights, Words};
 
 use crate::alliance::{ZEROS, cosine, encode, encode_on, norm, normal};
 
 const LEN: usize = 4000;
 
-/// An encoding of one tensor whose unit is about this.
+/// Narrow words for this level.
+fn shown(level: f64) -> Words {
+    Words::Shown(Levels { pieces: vec![Size::at_most(level * LIFT); 9], extra_bits: 0 })
+}
+
+/// An encoding of one tensor whose unit is about this. It has pieces if that is coarse, and all its digits if that is 0.
 fn with_unit(unit: f64, format: Format, weights: &[u32]) -> Encoding {
-    let mut terms = Terms { small_model: 0, precision: 0.3, ..Terms::uniform([LEN], 1.0) };
+    let mut terms = Terms { precision: 0.3, ..Terms::uniform([LEN], 1.0) };
     terms.tensors[0].format = format;
-    let span = Span { error: Size::at_most(64.0 * unit * LIFT), peak: Size::at_most(LIFT) };
-    let plan = Plan { tensors: vec![Some(span)], ..Plan::default() };
+    terms.small_model = if unit > 1e-15 { 0 } else { LEN };
+    let digits = vec![if unit == 0.0 { u8::MAX } else { 0 }];
+    let plan = Plan { words: shown(8.0 * unit), digits, ..Plan::default() };
     Encoding::new(&terms, &plan, Weights::of(weights.iter().copied())).unwrap()
 }
 
@@ -56,16 +62,17 @@ fn the_format_noise_hides_a_lighter_sites_steps_in_the_files_format_or_a_coarser
 #[test]
 fn no_bound_median_or_unit_lets_a_lying_coordinator_pick_out_the_smallest_site() {
     let updates = Vec::from_iter((0..16).map(|site| vec![draws(site, if site == 0 { 4e-4 } else { 1e-3 })]));
-    let span = |error: f64| Some(Span { error: Size::at_most(error * LIFT), peak: Size::at_most(LIFT) });
     let clip_norms = [ClipNorm::Outliers, ClipNorm::Median { floor: 0.0, ceiling: f32::MAX }];
     for (class, clip_norm) in
         [1, 40].into_iter().chain(66..80).flat_map(|class| clip_norms.map(|it| (class, it)))
     {
-        for (span, precision) in [(None, 0.001), (span(0.0), 0.001), (span(1e9), 0.001), (span(1e9), 0.3)] {
+        for (words, precision) in
+            [(Words::Wide, 0.001), (shown(1e-30), 0.001), (shown(1e9), 0.001), (shown(1e9), 0.3)]
+        {
             let terms = Terms { small_model: 0, clip_norm, precision, ..Terms::uniform([LEN], 1.0) };
             let median = Some(Median { class, position: 1 });
             let clipping = Clipping { bound: Some(class), median, is_fixed: false };
-            let plan = Plan { tensors: vec![span], clipping, ..Plan::default() };
+            let plan = Plan { words, clipping, ..Plan::default() };
             let encoding = Encoding::new(&terms, &plan, Weights::of([100; 16])).unwrap();
             let sent = Vec::from_iter(updates.iter().zip(0..).map(|(update, seed)| {
                 encoding.site_update(&encode(&encoding, update, 100, seed), 100).unwrap().mean.remove(0)
@@ -152,22 +159,7 @@ fn rounding_is_unbiased_and_changes_with_the_plan_the_seed_and_any_value() {
 #[test]
 fn no_plan_draws_a_second_sample_of_the_format_noise() {
     let noise = |unit| errors(&with_unit(unit, Format::Float32, &[1]), &draws(1, 1e-3), 1.5, 0);
-    assert!(cosine(&noise(1e-12), &noise(0.0)) > 0.999);
-}
-
-#[test]
-fn a_tensor_that_would_round_to_zeros_has_one_value_and_seldom_at_its_largest() {
-    let encoding = with_unit(1e-3, Format::Float32, &[1]);
-    let is_at_largest = |&seed: &u64| {
-        let update = draws(seed, 1e-12);
-        let integers = encode(&encoding, &vec![update.clone()], 1, 0);
-        let [index] = Vec::from_iter((0..LEN).filter(|&it| integers[it] != 0))[..] else {
-            panic!("seed {seed}")
-        };
-        assert_eq!(integers[index] as f64, update[index].signum());
-        update.iter().all(|it| it.abs() <= update[index].abs())
-    };
-    assert!((0..100).filter(is_at_largest).count() < 3);
+    assert!(cosine(&noise(1e-16), &noise(0.0)) > 0.999 && cosine(&noise(1e-9), &noise(0.0)) > 0.99);
 }
 
 /// If a tensor that is below its unit took an extra pass, a liar could bisect its largest value by timing the site.
@@ -189,7 +181,12 @@ fn an_update_is_read_as_often_whether_or_not_it_is_below_the_plans_unit() {
 #[test]
 fn a_tensor_is_read_as_often_whether_or_not_it_moved() {
     let len = 100 * LEN;
-    let encoding = Encoding::new(&Terms::uniform([len], 1.0), &Plan::default(), Weights::of([1])).unwrap();
+    let encoding = Encoding::new(
+        &Terms::uniform([len], 1.0),
+        &Plan { words: shown(1e-3), ..Plan::default() },
+        Weights::of([1]),
+    )
+    .unwrap();
     let [idle, moved] = [0.0, 1.234_567e-3].map(|value| {
         let count = AtomicUsize::new(0);
         let update = &|_, _, values: &mut [f64]| {

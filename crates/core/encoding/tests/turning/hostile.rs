@@ -1,22 +1,20 @@
 //! A site that aims at the rotation or lies in its samples, and a coordinator that sends any plan.
 
-use wardround_encoding::LARGEST_NORM;
+use wardround_encoding::{Encoding, Floats, IdleRows};
 use wardround_fuzz::{Shape, fuzz};
-use wardround_plan::{MAX_SITES, Size, Weights};
-use wardround_turning::{Attempt, Floats, Levels, Plan, Planner};
+use wardround_plan::{ClipNorm, Forecast, Levels, MAX_SITES, Plan, Size, Terms, Weights, Words};
 
 use crate::draws::{normal, rng, ten_sites};
 use crate::study::End::{FailedCheck, Misfit, Saved, TooCoarse};
-use crate::study::{Study, Training, ZEROS, norm, read_from, terms};
+use crate::study::{Study, Training, ZEROS, norm, row_of, sizes, terms};
 
 #[test]
 fn a_site_that_aims_at_the_rotation_costs_a_wide_upload_and_no_precision() {
     let mut study = Study::new(terms([1 << 15], 0.001));
     let mut training = ten_sites(&study, 0, 1e-3);
-    let (attempt, mut spike) = (study.attempt(&Plan::Wide, &training), vec![0; 1 << 15]);
-    spike[9] = (0.1 / attempt.unit(0)) as i64;
-    let turned_back =
-        study.values(&attempt.mean(&training.rotation, training.weights(), &read_from(&spike), &[]));
+    let (attempt, mut spike) = (study.attempt(&Words::Wide, &training), vec![0; 1 << 15]);
+    spike[9] = (0.1 / attempt.unit_and_width(0).0) as i64;
+    let turned_back = study.mean(&attempt, &training, &spike);
     let aimed = vec![turned_back[0].iter().map(|&it| it as f32).collect()];
     training.add(&study, ZEROS, aimed, 100, Floats::Single);
 
@@ -61,17 +59,9 @@ fn false_samples_in_an_idle_tensor_stop_no_study_and_move_nothing() {
 fn no_words_take_the_mean_beyond_the_limit() {
     let study = Study::new(terms([3000], 0.001));
     let training = ten_sites(&study, 0, 1e-3);
-    let (attempt, words) = (study.attempt(&Plan::Wide, &training), vec![i64::MIN; 3072]);
-    let mean = study.values(&attempt.mean(&training.rotation, training.weights(), &read_from(&words), &[]));
+    let (attempt, words) = (study.attempt(&Words::Wide, &training), vec![i64::MIN; 3072]);
+    let mean = study.mean(&attempt, &training, &words);
     assert_eq!((mean[0].len(), wardround_encoding::peak(&mean[0])), (3000, 1.0));
-}
-
-/// The proof of an upload needs the weighted norm of a whole cohort, with its rounding, to be below `2^62`.
-fn check_limits(attempt: &Attempt, bound: f64, sites: u32) {
-    let rounding = norm(attempt.sent().iter().map(|it| it.weight as f64 * (it.len as f64).sqrt()));
-    assert!(bound / attempt.proof_unit() + f64::from(sites) * rounding <= 1.0005 * LARGEST_NORM);
-    assert!(attempt.sent().is_sorted_by_key(|it| it.weight));
-    assert!(attempt.sent().iter().all(|it| attempt.unit(it.piece).is_normal()));
 }
 
 #[test]
@@ -80,30 +70,49 @@ fn any_plan_and_any_planner_give_an_attempt_within_the_public_limits() {
     let training = ten_sites(&study, 0, 1e-3);
     (0..2).for_each(|_| _ = study.save(&training));
     let try_plan = |plan: &Plan| {
-        for (sites, bound) in [(1, 1e-45), (MAX_SITES, 60.0), (3, 0.0)] {
+        let plan = Plan { digits: plan.digits.iter().copied().take(2).collect(), ..plan.clone() };
+        for (sites, clip_norm) in
+            [(1, ClipNorm::Fixed(1e-37)), (MAX_SITES, ClipNorm::None), (3, ClipNorm::MEDIAN)]
+        {
             let cohort = Weights { sites, total: sites.into(), heaviest: 1 };
-            check_limits(&Attempt::new(&study.cut, plan, cohort, bound), bound, sites);
+            let encoding = Encoding::new(&Terms { clip_norm, ..study.terms.clone() }, &plan, cohort).unwrap();
+            // A proof takes a weighted norm of 2^62, and the whole cohort's must stay below that too.
+            let (statement, mut rows) = (encoding.statement(1), encoding.layout().parts()[0].clone());
+            let is_within =
+                |row| u128::from(sites) * statement.weighted_bound(&encoding.layout().row(row)) < 1 << 62;
+            assert!(rows.all(is_within));
+            assert!(
+                [0, 1]
+                    .map(|tensor| encoding.unit_and_width(tensor).0)
+                    .iter()
+                    .all(|it| *it == 0.0 || it.is_normal())
+            );
         }
-        let attempt = study.attempt(plan, &training);
-        training.sites[0].0.upload(&attempt, 1.0, 100).read(0, &mut vec![0; attempt.words() as usize]);
+        training.words(&Encoding::new(&study.terms, &plan, training.weights()).unwrap());
     };
     let largest = Levels { pieces: vec![Size(u16::MAX); 9], extra_bits: u8::MAX };
     let coarsest = Levels { extra_bits: 0, ..largest.clone() };
-    let plans =
-        [study.planner.plan(0), Plan::Shown(largest), Plan::Forecast(coarsest), Plan::Wide, Plan::Samples];
-    fuzz("a plan", Shape::Binary, &plans.map(|it| postcard::to_stdvec(&it).unwrap()), |bytes| {
-        postcard::from_bytes(bytes).inspect(try_plan).is_ok()
-    });
+    let plans = [
+        study.forecast.plan.words.clone(),
+        Words::Shown(largest),
+        Words::Forecast(coarsest),
+        Words::Wide,
+        Words::Samples,
+    ]
+    .map(|words| postcard::to_stdvec(&Plan { words, digits: vec![0, 1], ..Plan::default() }).unwrap());
+    fuzz("a plan", Shape::Binary, &plans, |bytes| postcard::from_bytes(bytes).inspect(try_plan).is_ok());
 
-    let wide = study.attempt(&Plan::Wide, &training);
-    let (samples, words) = (training.samples(&wide), training.words(&wide));
-    let sizes = study.sizes(&wide.mean(&training.rotation, training.weights(), &read_from(&words), &[]));
-    let try_planner = |planner: &Planner| {
-        try_plan(&planner.plan(1));
-        let opening = wide.review(planner, &samples, training.weights()).unwrap();
-        assert!(opening.judge(&sizes, &[f64::NAN, f64::INFINITY]).is_ok());
+    let wide = study.attempt(&Words::Wide, &training);
+    let (samples, words) = (row_of(&training.samples(&wide)), training.words(&wide));
+    let sizes = sizes(&wide, &wide.mean(training.weights(), &words, IdleRows::Kept));
+    let try_planner = |planner: wardround_plan::Planner| {
+        let forecast =
+            Forecast { planner, plan: Plan { words: Words::Wide, ..Plan::default() }, ..Forecast::default() };
+        let verdict =
+            training.opening(&wide, &forecast).judge(&sizes, &samples, ZEROS, &[f64::NAN, f64::INFINITY]);
+        try_plan(&verdict.unwrap().next.plan);
     };
-    fuzz("a planner", Shape::Binary, &[postcard::to_stdvec(&study.planner).unwrap()], |bytes| {
-        postcard::from_bytes(bytes).inspect(try_planner).is_ok()
+    fuzz("a planner", Shape::Binary, &[postcard::to_stdvec(&study.forecast.planner).unwrap()], |bytes| {
+        postcard::from_bytes(bytes).map(try_planner).is_ok()
     });
 }

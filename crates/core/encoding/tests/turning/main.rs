@@ -1,4 +1,4 @@
-//! The next encoding, from the sites' updates to the saved mean.
+//! The tensors that have pieces, from the sites' updates to the saved mean.
 
 mod draws;
 mod hostile;

@@ -34,7 +34,7 @@ fn play(settings: OptimizerSettings, course: Course) -> Played {
     let base =
         Model::from_tensors([(Tensor::new("w", [ROWS, ROW], DType::F32), vec![0; 4 * ROWS * ROW])]).unwrap();
     let terms = base.layout().terms(&UpdateLimits::uniform(1.0), PRECISION, &optimizer);
-    let mut study = Study { row_lens: vec![ROW], ..Study::new(Terms { small_model: 0, ..terms }) };
+    let mut study = Study::new(Terms { small_model: 0, ..terms });
     let (mut rng, mut states, mut played) = (rng(0), [None, None], Played::default());
     let lasting = normal(&mut rng, ROWS * ROW, 1.0);
 
@@ -48,9 +48,8 @@ fn play(settings: OptimizerSettings, course: Course) -> Played {
         };
         let training = Training::of(&study, version, [1, 2, 3].map(site));
         let stepper = Stepper { optimizer, base: &base, state: states[0].as_deref(), compact_steps: true };
-        let strips = study.cut.pieces().len();
-        let saved =
-            study.save_for(&training, &|mean| stepper.measure(mean, strips).unwrap().sensitivities(1));
+        let saved = study
+            .save_for(&training, &|mean, strips| stepper.measure(mean, strips).unwrap().sensitivities(1));
         let mean: &dyn Mean = &|_, take: &mut dyn FnMut(usize, usize, &[f64])| {
             take(0, 0, &saved.mean[0]);
             Ok(Vec::new())
@@ -73,8 +72,8 @@ fn play(settings: OptimizerSettings, course: Course) -> Played {
 }
 
 #[test]
-fn ordinary_updates_cost_one_or_two_more_bits() {
-    for (name, settled) in [("FedAvg", 16), ("FedAvgM", 17), ("FedAdam", 18), ("FedYogi", 18)] {
+fn an_optimizer_with_a_state_costs_five_or_six_more_bits() {
+    for (name, settled) in [("FedAvg", 16), ("FedAvgM", 21), ("FedAdam", 22), ("FedYogi", 22)] {
         let Played { widths, error, .. } = play(named(name, None, None), |_, _| (1e-3, 1.0));
         assert!(error <= PRECISION && widths.len() == 14 && widths[13] == settled, "{name}: {widths:?}");
     }
@@ -94,7 +93,18 @@ fn updates_that_fall_and_rise_keep_the_precision() {
 fn a_mean_that_cancels_the_momentum_gets_finer_units_for_its_own_part_of_the_step() {
     let course: Course = |version, _| (1e-4, if version % 2 == 0 { 100.0 } else { -90.0 });
     let played = play(named("FedAvgM", None, None), course);
-    assert!(played.own_error <= PRECISION && played.widths.iter().any(|&it| it > 20));
+    assert!(played.own_error <= PRECISION && played.widths.iter().any(|&it| it > 24));
+}
+
+/// `journal/bug-cancelled-momentum.md` has the share at which the precision is missed.
+#[test]
+fn a_mean_that_suddenly_leaves_a_hundredth_of_the_velocity_keeps_the_precision() {
+    let course: Course = |version, _| match version {
+        0..3 => (1e-9, 1e6),
+        3 => (1e-9, -0.9 * 2.71e6 + 0.01 * 2.71e6),
+        _ => (1e-9, 1e6),
+    };
+    assert!(play(named("FedAvgM", None, None), course).error <= PRECISION);
 }
 
 #[test]
@@ -103,7 +113,7 @@ fn a_small_tau_gets_finer_units_even_for_rows_that_look_idle() {
     let all_sizes: Course = |_, row| (if row % 2 == 0 { 1e-2 / (1 + row * row) as f32 } else { 0.0 }, 1.0);
     for (name, course) in [("FedAdam", tiny_rows), ("FedAdam", all_sizes), ("FedYogi", tiny_rows)] {
         let played = play(named(name, Some(1e-6), None), course);
-        assert!(played.error <= PRECISION && (20..32).contains(played.widths.last().unwrap()), "{name}");
+        assert!(played.error <= PRECISION && (24..35).contains(played.widths.last().unwrap()), "{name}");
     }
 }
 

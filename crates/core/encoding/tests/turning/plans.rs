@@ -1,6 +1,6 @@
 //! Which plan each attempt has, and what it costs.
 
-use wardround_turning::Plan;
+use wardround_plan::Words;
 
 use crate::draws::{normal, rng, ten_sites};
 use crate::study::End::{Misfit, Saved};
@@ -80,15 +80,14 @@ fn sites_that_are_never_counted_cost_bits_but_no_second_upload() {
 }
 
 #[test]
-fn a_new_bound_asks_for_samples_and_the_fourth_attempt_is_always_wide() {
-    let mut study = settled(0.001);
-    assert!(matches!(study.planner.plan(2), Plan::Forecast(_)));
-    assert_eq!([3, 4, u32::MAX].map(|it| study.planner.plan(it)), [Plan::Wide, Plan::Wide, Plan::Wide]);
-    study.planner.note_new_bound();
-    assert_eq!([1, 3].map(|it| study.planner.plan(it)), [Plan::Samples, Plan::Wide]);
-    study.planner.note_failed_check();
-    study.planner.note_new_bound();
-    assert_eq!(study.planner.plan(2), Plan::Wide);
+fn a_new_bound_asks_for_samples_unless_a_check_has_failed() {
+    let mut forecast = settled(0.001).forecast;
+    assert!(matches!(forecast.plan.words, Words::Forecast(_)));
+    forecast.note_new_bound();
+    assert_eq!(forecast.plan.words, Words::Samples);
+    forecast.note_failed_check();
+    forecast.note_new_bound();
+    assert_eq!(forecast.plan.words, Words::Wide);
 }
 
 #[test]
@@ -96,7 +95,7 @@ fn repeated_need_keeps_a_study_wide_ever_longer_and_is_forgiven() {
     let mut study = Study::new(terms([2048], 0.001));
     let training = ten_sites(&study, 0, 1e-3);
     let hold_after_a_need = |study: &mut Study| {
-        study.planner.note_failed_check();
+        study.forecast.note_failed_check();
         assert_eq!(study.save(&training).widths(), [Some(64)]);
         (0..).take_while(|_| study.save(&training).widths() == [Some(64)]).count()
     };

@@ -3,9 +3,10 @@
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand_distr::Cauchy;
+use wardround_encoding::Floats;
 use wardround_encoding::compact;
+use wardround_plan::Words;
 use wardround_plan::{Extent, Format};
-use wardround_turning::{Floats, Plan};
 
 use crate::draws::{normal, rng, ten_sites, update};
 use crate::study::{End, Study, Training, ZEROS, norm, terms};
@@ -100,7 +101,7 @@ fn thousands_of_small_tensors_keep_the_precision_and_stay_narrow() {
         assert!(training.worst_error(&saved.mean) <= 0.001);
         assert_eq!(saved.ends(), [End::Misfit, End::Saved]);
     }
-    assert_eq!(study.planner.plan(0), Plan::Samples, "a forecast that keeps missing is given up");
+    assert_eq!(study.forecast.plan.words, Words::Samples, "a forecast that keeps missing is given up");
 }
 
 #[test]
@@ -109,7 +110,7 @@ fn idle_rows_and_idle_tensors_stay_zero() {
     let (rows, len) = (700, 384);
     for is_wide in [false, true] {
         let mut study = Study::new(terms([rows * len, 4096 + 2048, 3000], 0.001));
-        study.row_lens = vec![len, 1, 1];
+        study.terms.row_lens = vec![len, 1, 1];
         let mut rng = rng(3);
         for version in 0..2 {
             let site = |site: usize| {
@@ -118,7 +119,7 @@ fn idle_rows_and_idle_tensors_stay_zero() {
             };
             let training = Training::of(&study, version, (0..5).map(site));
             if is_wide {
-                study.planner.note_failed_check();
+                study.forecast.note_failed_check();
             }
             let saved = study.save(&training);
             assert!(training.worst_error(&saved.mean) <= 0.001);
@@ -136,7 +137,7 @@ fn idle_rows_and_idle_tensors_stay_zero() {
 #[test]
 fn clearing_rows_of_any_size_stays_within_the_bound_on_the_error() {
     let mut study = Study::new(terms([48 * 1000], 0.001));
-    study.row_lens = vec![48];
+    study.terms.row_lens = vec![48];
     let mut cleared = 0;
     for step in 0..30 {
         // One row sets the level, and all others are near the size of the rounding errors.
@@ -151,7 +152,7 @@ fn clearing_rows_of_any_size_stays_within_the_bound_on_the_error() {
             )
         };
         let training = Training::of(&study, step, (0..4).map(site));
-        study.planner = Default::default();
+        study.forecast = Default::default();
         let saved = study.save(&training);
         let error = training.worst_error(&saved.mean);
         let left = saved.accepted.download_errors[0];
@@ -173,7 +174,7 @@ fn a_tensor_may_stop_moving_and_start_again() {
         Training::of(&study, 1, (0..10).map(|_| (vec![normal(&mut rng, 4096, 1e-3), vec![0.0; 4096]], 1)));
     let saved = study.save(&training);
     assert_eq!((saved.ends(), norm(saved.mean[1].clone())), (vec![End::Saved], 0.0));
-    assert_eq!(study.attempt(&study.planner.plan(0), &training).words(), 4096);
+    assert_eq!(study.attempt(&study.forecast.plan.words, &training).layout().values(), 4096);
 
     let training = ten_sites(&study, 2, 1e-3);
     let saved = study.save(&training);
@@ -181,7 +182,7 @@ fn a_tensor_may_stop_moving_and_start_again() {
     assert!(training.worst_error(&saved.mean) <= 0.001);
 
     let all_idle = Training::of(&study, 3, (0..3).map(|_| (vec![vec![0.0; 4096]; 2], 1)));
-    study.planner = Default::default();
+    study.forecast = Default::default();
     assert_eq!(study.save(&all_idle).attempts, [(None, End::Saved)]);
 }
 
@@ -218,18 +219,20 @@ fn float64_keeps_digits_that_float32_would_lose() {
         let update: Vec<f64> = shared.iter().map(|it| sign * it + rng.random_range(-1e-10..1e-10)).collect();
         training.add(&study, ZEROS, vec![update], 1, Floats::Double);
     }
-    study.planner.note_failed_check();
+    study.forecast.note_failed_check();
     assert!(training.worst_error(&study.save(&training).mean) <= 1e-5);
 }
 
 #[test]
-fn a_step_that_is_too_small_for_the_finest_unit_is_named() {
-    for size in [1e-15, 1e-35] {
+fn a_step_that_is_too_small_for_the_proofs_unit_gets_digits_and_one_that_is_too_small_for_those_is_named() {
+    for (size, unresolved) in [(1e-15, vec![]), (1e-30, vec![]), (1e-38, vec![1])] {
         let (mut study, mut rng) = (Study::new(terms([4096, 4096], 0.001)), rng(7));
         let mut update = || vec![normal(&mut rng, 4096, 1e-3), normal(&mut rng, 4096, size)];
         let training = Training::of(&study, 0, (0..3).map(|_| (update(), 1)));
         let saved = study.save(&training);
-        assert_eq!((saved.ends(), saved.accepted.unresolved), (vec![End::Misfit, End::Saved], vec![1]));
+        assert_eq!(saved.ends(), [End::Misfit, End::TooCoarse, End::Saved]);
+        assert_eq!(training.worst_error(&saved.mean) <= 0.001, unresolved.is_empty());
+        assert_eq!(saved.accepted.unresolved, unresolved);
     }
 }
 
@@ -241,8 +244,8 @@ fn a_piece_whose_sampled_values_are_all_zero_is_not_taken_for_idle() {
     let mut hidden = 0;
     for seed in 0..4000 {
         let mut study = Study::new(terms([2048], 0.001));
-        let training = Training::of(&study, seed, [(vec![update.clone()], 1)]);
-        if training.samples(&study.attempt(&Plan::Samples, &training)).iter().all(|it| it.abs() <= 1) {
+        let training = Training::of(&study, seed, vec![(vec![update.clone()], 1); 3]);
+        if training.samples(&study.attempt(&Words::Samples, &training)).iter().all(|it| it.abs() <= 3) {
             assert!(training.worst_error(&study.save(&training).mean) <= 0.001);
             hidden += 1;
         }
@@ -257,7 +260,7 @@ fn each_tensor_has_its_own_limit_and_only_large_ones_are_turned() {
     let (mut study, mut rng) = (Study::new(terms), rng(8));
     assert_eq!(Vec::from_iter(study.cut.tensors()), [(1, 0..2), (4, 2..4)]);
     let mut update = || {
-        [(1024, 0.0), (3000, 900.0), (3000, 0.0), (3000, 0.0), (3000, 1e-4)]
+        [(1024, 1e-3), (3000, 900.0), (3000, 0.0), (3000, 1e-3), (3000, 1e-4)]
             .map(|(len, size)| normal(&mut rng, len, size))
             .to_vec()
     };

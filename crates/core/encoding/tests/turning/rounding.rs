@@ -1,20 +1,35 @@
 //! A site's integers: without bias, the same on every read, and with no trace of the grid of its floats.
 
 use rand::RngExt;
-use wardround_plan::{Format, LIFT, Size, Weights};
-use wardround_turning::{Attempt, Floats, Levels, Plan, Upload};
+use wardround_encoding::{Encoding, Floats};
+use wardround_plan::{ClipNorm, Format, LIFT, Levels, Size, Terms, Words};
+use wardround_proofs::Rows;
 
 use crate::draws::{normal, rng, ten_sites};
-use crate::study::{Study, Training, norm, read_from, terms};
+use crate::study::{Study, Training, norm, terms};
 
-fn shown(level: f64, extra_bits: u8) -> Plan {
-    Plan::Shown(Levels { pieces: vec![Size::at_least(level * LIFT); 9], extra_bits })
+fn shown(level: f64, extra_bits: u8) -> Words {
+    Words::Shown(Levels { pieces: vec![Size::at_least(level * LIFT); 9], extra_bits })
 }
 
-fn all(upload: &Upload, attempt: &Attempt) -> Vec<i64> {
-    let mut integers = vec![0; attempt.words() as usize];
-    upload.read(0, &mut integers);
+/// The first site's integers.
+fn all(training: &Training, attempt: &Encoding) -> Vec<i64> {
+    let (upload, layout) = (training.upload(0, attempt), attempt.layout());
+    let mut integers = vec![0; layout.values() as usize];
+    for row in layout.value_rows().map(|row| layout.row(row)) {
+        upload.read(&row, &mut integers[row.first_value as usize..][..row.len]).unwrap();
+    }
     integers
+}
+
+/// The same, as they are read in 32 bits.
+fn all_narrow(training: &Training, attempt: &Encoding) -> Vec<i64> {
+    let (upload, layout) = (training.upload(0, attempt), attempt.layout());
+    let mut integers = vec![0; layout.values() as usize];
+    for row in layout.value_rows().map(|row| layout.row(row)) {
+        upload.read_narrow(&row, &mut integers[row.first_value as usize..][..row.len]).unwrap();
+    }
+    integers.into_iter().map(i64::from).collect()
 }
 
 #[test]
@@ -25,10 +40,9 @@ fn the_mean_of_many_coarse_roundings_approaches_the_update() {
     for run in 0..runs {
         let training = Training::of(&study, 0, [(vec![update.clone()], 1)]);
         let attempt =
-            Attempt::new(&study.cut, &shown(0.08, 0), training.weights(), 30.0 + f64::from(run) * 1e-3);
+            study.attempt_under(ClipNorm::Fixed(30.0 + run as f32 * 1e-3), &shown(0.08, 0), &training);
         let words = training.words(&attempt);
-        let mean =
-            study.values(&attempt.mean(&training.rotation, training.weights(), &read_from(&words), &[]));
+        let mean = study.mean(&attempt, &training, &words);
         for ((total, seen), &exact) in total.iter_mut().zip(&mean[0]).zip(&update) {
             *total += seen - f64::from(exact);
             squares += (seen - f64::from(exact)).powi(2);
@@ -42,21 +56,12 @@ fn the_mean_of_many_coarse_roundings_approaches_the_update() {
 #[test]
 fn every_read_of_an_attempt_gives_the_same_integers() {
     let study = Study::new(terms([9000, 3000], 0.001));
-    let (training, mut rng) = (ten_sites(&study, 0, 1e-3), rng(0));
-    for plan in [shown(3e-4, 0), shown(3e-4, 8), shown(3e-4, 9), Plan::Wide] {
+    let training = ten_sites(&study, 0, 1e-3);
+    for plan in [shown(3e-4, 0), shown(3e-4, 8), shown(3e-4, 9), Words::Wide] {
         let attempt = study.attempt(&plan, &training);
-        let upload = || training.sites[0].0.upload(&attempt, 1.0, 100);
-        let whole = all(&upload(), &attempt);
-        for _ in 0..50 {
-            let first = rng.random_range(..whole.len());
-            let expected = &whole[first..rng.random_range(first..=whole.len())];
-            let (mut wide, mut narrow) = (vec![0; expected.len()], vec![0; expected.len()]);
-            upload().read(first as u64, &mut wide);
-            assert_eq!(wide, expected);
-            if upload().is_narrow() {
-                upload().read_narrow(first as u64, &mut narrow);
-                assert!(narrow.into_iter().map(i64::from).eq(wide));
-            }
+        assert_eq!(all(&training, &attempt), all(&training, &attempt));
+        if attempt.layout().row(0).is_narrow() {
+            assert_eq!(all_narrow(&training, &attempt), all(&training, &attempt));
         }
     }
 }
@@ -66,11 +71,9 @@ fn a_value_that_does_not_fit_never_looks_small_and_keeps_its_word() {
     let study = Study::new(terms([2048], 0.001));
     let training = Training::of(&study, 0, [(vec![normal(&mut rng(0), 2048, 1e-3)], 1)]);
     let attempt = study.attempt(&shown(1e-9, 0), &training);
-    let (upload, mut narrow) = (training.sites[0].0.upload(&attempt, 1.0, 1), [0; 2048]);
-    upload.read_narrow(0, &mut narrow);
-    let integers = all(&upload, &attempt);
+    let (narrow, integers) = (all_narrow(&training, &attempt), all(&training, &attempt));
     assert!(integers.iter().any(|it| it.abs() > 1 << 32) && integers.iter().any(|it| it.abs() < 1 << 28));
-    for (narrow, integer) in narrow.into_iter().map(i64::from).zip(integers) {
+    for (narrow, integer) in narrow.into_iter().zip(integers) {
         assert!(
             narrow == integer
                 || (narrow - integer) % (1 << 24) == 0 && narrow.abs().min(integer.abs()) > 1 << 24
@@ -81,14 +84,13 @@ fn a_value_that_does_not_fit_never_looks_small_and_keeps_its_word() {
 #[test]
 fn a_unit_that_is_far_too_fine_does_not_take_the_largest_site_out_of_the_words() {
     // A lying coordinator chooses the plan. If the large site's words were constant, the sum would show the others.
-    let study = Study::new(terms([1 << 14], 0.001));
+    // With this limit the finest unit is a power of two, so the gaps between floats are whole words.
+    let study = Study::new(Terms { small_model: 0, ..Terms::uniform([1 << 14], 0.999 * 2.0) });
     let training = Training::of(&study, 0, [(vec![normal(&mut rng(0), 1 << 14, 0.1)], 1)]);
     for level in [1e-7, 1e-10, 1e-13, 1e-30] {
-        // With this bound the finest unit is a power of two, so the gaps between floats are whole words.
-        let bound = wardround_encoding::LARGEST_NORM / 2f64.powi(54);
-        let attempt = Attempt::new(&study.cut, &shown(level, 0), training.weights(), bound);
+        let attempt = study.attempt(&shown(level, 0), &training);
         let mut counts = [0; 16];
-        training.words(&attempt).into_iter().for_each(|word| counts[word as usize % 16] += 1);
+        all(&training, &attempt).into_iter().for_each(|word| counts[word as usize % 16] += 1);
         assert!(counts.iter().all(|count| (900..1150).contains(count)), "{level}: {counts:?}");
     }
 }
@@ -97,14 +99,14 @@ fn a_unit_that_is_far_too_fine_does_not_take_the_largest_site_out_of_the_words()
 fn one_turning_serves_every_bound_and_stays_within_the_norm_that_it_reports() {
     let study = Study::new(terms([5000, 3000], 0.001));
     let training = ten_sites(&study, 0, 1e-3);
-    let turned = &training.sites[0].0;
-    let reported = (turned.squares(0) + turned.squares(1)).sqrt();
-    for (bound, cohort) in [(1.0, Weights::of([3, 5, 9])), (0.01, Weights::of([3, 4]))] {
-        let (attempt, clipping) =
-            (Attempt::new(&study.cut, &Plan::Wide, cohort, bound), (bound / reported).min(1.0));
-        let proven =
-            norm(all(&turned.upload(&attempt, clipping, 3), &attempt).into_iter().map(|it| it as f64));
-        assert!((proven * attempt.proof_unit() / (cohort.share(3) * bound.min(reported)) - 1.0).abs() < 1e-7);
+    let sent = |clip_norm| {
+        let attempt = study.attempt_under(clip_norm, &Words::Wide, &training);
+        10.0 * norm(all(&training, &attempt).into_iter().map(|it| it as f64)) * attempt.unit_and_width(0).0
+    };
+    let whole = sent(ClipNorm::None);
+    assert!((whole / (1e-3 * 8000f64.sqrt()) - 1.0).abs() < 0.03);
+    for bound in [1.0, 0.015625] {
+        assert!((sent(ClipNorm::Fixed(bound)) / whole.min(bound.into()) - 1.0).abs() < 1e-7);
     }
 }
 
@@ -114,8 +116,7 @@ fn another_unit_draws_other_rounding() {
     let study = Study::new(terms([1 << 15], 0.3));
     let training = ten_sites(&study, 0, 1e-3);
     let [a, b] = [1.0, 1.000_001].map(|bound| {
-        let attempt = Attempt::new(&study.cut, &shown(1e-3, 0), training.weights(), bound);
-        all(&training.sites[0].0.upload(&attempt, 1.0, 100), &attempt)
+        all(&training, &study.attempt_under(ClipNorm::Fixed(bound), &shown(1e-3, 0), &training))
     });
     let changed = a.iter().zip(b).filter(|(a, b)| **a != *b).count() as f64 / a.len() as f64;
     assert!((0.3..0.37).contains(&changed), "{changed}");
@@ -126,10 +127,10 @@ fn fine_units_do_not_show_the_grid_of_the_turned_floats() {
     let study = Study::new(terms([1 << 16], 0.001));
     let training = ten_sites(&study, 0, 1e-3);
     let [first, second] = [1.0, 3.0].map(|bound| {
-        let attempt = Attempt::new(&study.cut, &Plan::Wide, training.weights(), bound);
-        let upload = training.sites[0].0.upload(&attempt, 1.0, 100);
-        let integers = all(&upload, &attempt).into_iter().chain(upload.samples());
-        Vec::from_iter(integers.map(|it| it as f64 * attempt.unit(0) * 10.0))
+        let attempt = study.attempt_under(ClipNorm::Fixed(bound), &Words::Wide, &training);
+        let samples = training.upload(0, &attempt).samples(&[0; 32]).to_signed().split_off(1);
+        let integers = all(&training, &attempt).into_iter().chain(samples);
+        Vec::from_iter(integers.map(|it| it as f64 * attempt.unit_and_width(0).0 * 10.0))
     });
     let off_grid = |value: &f64| {
         let near = (*value as f32).abs();

@@ -1,11 +1,16 @@
-//! A study without masks or proofs. Comparing the true sum with its words stands in for the check of the commitments.
+//! A study without masks, proofs or clipping. Comparing the true sum with its words stands in for the check of the commitments.
 #![allow(dead_code, reason = "the tests and the examples each use a part")]
 
+use std::sync::Arc;
+
 use rayon::prelude::*;
-use wardround_encoding::{Mean, Trained, noise};
-use wardround_plan::classes::root;
-use wardround_plan::{PieceSize, Tensors, Terms, Weights};
-use wardround_turning::{Accepted, Attempt, Cut, Floats, Plan, Planner, Rotation, Turned};
+use wardround_encoding::{
+    Accepted, Contribution, Cut, Encoding, Floats, IdleRows, Mean, Opening, Prepared, Review, SAMPLE_WIDTH,
+    Trained, Upload, bytes_of, noise,
+};
+use wardround_plan::classes::TOP_CLASS;
+use wardround_plan::{ClipNorm, Forecast, PieceSize, Plan, Tensors, Terms, Weights, Words};
+use wardround_proofs::Rows;
 
 pub type Values = Vec<Vec<f64>>;
 
@@ -14,24 +19,29 @@ pub const ZEROS: &dyn Tensors = &|_, _, values: &mut [f64]| values.fill(0.0);
 pub struct Study {
     pub terms: Terms,
     pub cut: Cut,
-    pub planner: Planner,
-    pub row_lens: Vec<usize>,
-    pub bound: f64,
+    pub forecast: Forecast,
     /// The weights of sites that are in the cohort, and are never counted.
     pub absent: Vec<u32>,
-    /// What a hostile site does to the sum of the samples.
+    /// What a hostile site does to the sum of the pieces' samples.
     pub falsify: fn(&mut [i64]),
 }
 
 pub struct Training {
-    pub rotation: Rotation,
-    /// Each site's update, and its weight.
-    pub sites: Vec<(Turned, u32)>,
+    pub rotation: [u8; 32],
+    pub sites: Vec<Site>,
+    /// The model's tensors that have no pieces.
+    base: Values,
     /// The weighted sum of the updates.
     total: Values,
     /// For each tensor, the squares of the most that the format noise could add to each site's part of that sum.
     noise_squares: Vec<f64>,
-    seed: u64,
+}
+
+pub struct Site {
+    prepared: Arc<Prepared>,
+    /// The tensors that have no pieces.
+    update: Values,
+    pub weight: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,9 +55,9 @@ pub enum End {
 pub struct Version {
     pub mean: Values,
     pub accepted: Accepted,
-    /// For each attempt, the width of its words if it had any, and how it ended.
+    /// For each attempt, the width of its pieces' words if it had any, and how it ended.
     pub attempts: Vec<(Option<usize>, End)>,
-    /// What each site sent in all of them, for the tensors that have pieces.
+    /// What each site sent in all of them.
     pub bits: u64,
 }
 
@@ -58,82 +68,94 @@ pub fn terms(lengths: impl IntoIterator<Item = usize>, precision: f64) -> Terms 
 
 impl Study {
     pub fn new(terms: Terms) -> Self {
-        let bound = terms.default_limit * root(terms.tensors.iter().map(|it| it.len).sum());
-        let (cut, planner) = (Cut::new(&terms), Planner::default());
-        Self { terms, cut, planner, row_lens: Vec::new(), bound, absent: Vec::new(), falsify: |_| () }
+        let terms = Terms { clip_norm: ClipNorm::None, allows_dominant_site: true, ..terms };
+        Self {
+            cut: Cut::new(&terms),
+            terms,
+            forecast: Forecast::default(),
+            absent: Vec::new(),
+            falsify: |_| (),
+        }
     }
 
     pub fn save(&mut self, training: &Training) -> Version {
-        self.save_for(training, &|_| Vec::new())
+        self.save_for(training, &|_, _| Vec::new())
     }
 
-    /// `sensitivities` gives those of the server's optimizer for a mean.
+    /// `sensitivities` gives those of the server's optimizer for a mean of so many strips.
     pub fn save_for(
         &mut self,
         training: &Training,
-        sensitivities: &dyn Fn(&dyn Mean) -> Vec<f64>,
+        sensitivities: &dyn Fn(&dyn Mean, usize) -> Vec<f64>,
     ) -> Version {
         let (counted, mut attempts, mut bits) = (training.weights(), Vec::new(), 0);
-        let cohort = Weights::of(training.sites.iter().map(|it| it.1).chain(self.absent.iter().copied()));
-        for sealed in 0..4 {
-            let attempt = Attempt::new(&self.cut, &self.planner.plan(sealed), cohort, self.bound);
-            let width = (attempt.words() > 0).then(|| attempt.width().bits());
-            bits += attempt.words() * attempt.width().bits() as u64 + 64 * self.cut.samples() as u64;
-            let mut samples = training.samples(&attempt);
-            (self.falsify)(&mut samples);
+        let cohort =
+            Weights::of(training.sites.iter().map(|it| it.weight).chain(self.absent.iter().copied()));
+        for _ in 0..4 {
+            self.forecast.plan.rotation = training.rotation;
+            let encoding = Encoding::new(&self.terms, &self.forecast.plan, cohort).unwrap();
+            let has_words = self.cut.tensors().any(|(tensor, _)| encoding.unit_and_width(tensor).0 > 0.0);
+            let width = has_words.then(|| encoding.layout().row(0).word_bits.into());
+            bits += 8 * bytes_of(encoding.layout()) + 64 * encoding.samples() as u64;
+            let mut samples = training.samples(&encoding);
+            (self.falsify)(&mut samples[self.terms.tensors.len()..]);
+            let (samples, opening) = (row_of(&samples), training.opening(&encoding, &self.forecast));
             let mut note = |end| attempts.push((width, end));
 
-            let opening = match attempt.review(&self.planner, &samples, counted) {
-                Ok(opening) => opening,
-                Err(misfit) => {
-                    note(End::Misfit);
-                    self.planner = misfit.next;
-                    continue;
-                }
-            };
-            let words = training.words(&attempt);
-            let spare = 64 - attempt.width().bits();
-            if words.par_iter().any(|&word| word << spare >> spare != word) {
-                note(End::FailedCheck);
-                self.planner.note_failed_check();
+            if let Err(misfit) = opening.review_samples(&samples) {
+                note(End::Misfit);
+                self.forecast = misfit.next;
                 continue;
             }
-            let sum = &read_from(&words);
-            let judged = attempt.mean(&training.rotation, counted, sum, &[]);
-            match opening.judge(&self.sizes(&judged), &sensitivities(&judged)) {
+            let words = training.words(&encoding);
+            let has_wrapped = |row: wardround_proofs::Row| {
+                words[row.first_value as usize..][..row.len].iter().any(|&it| row.signed(row.word(it)) != it)
+            };
+            if encoding.layout().rows().any(has_wrapped) {
+                note(End::FailedCheck);
+                self.forecast.note_failed_check();
+                continue;
+            }
+            let judged = encoding.mean(counted, &words, IdleRows::Kept);
+            let sensitivities = sensitivities(&judged, encoding.strips());
+            match opening.judge(&sizes(&encoding, &judged), &samples, ZEROS, &sensitivities) {
                 Ok(accepted) => {
                     note(End::Saved);
-                    let mean = self.values(&attempt.mean(&training.rotation, counted, sum, &self.row_lens));
-                    self.planner = accepted.next.clone();
-                    return Version { mean, accepted, attempts, bits };
+                    self.forecast = accepted.next.clone();
+                    return Version {
+                        mean: opening.decode_all(&words).unwrap().mean,
+                        accepted,
+                        attempts,
+                        bits,
+                    };
                 }
                 Err(misfit) => {
                     note(End::TooCoarse);
-                    self.planner = misfit.next;
+                    self.forecast = misfit.next;
                 }
             }
         }
         panic!("the sites would have to train again: {attempts:?}")
     }
 
-    pub fn attempt(&self, plan: &Plan, training: &Training) -> Attempt<'_> {
-        Attempt::new(&self.cut, plan, training.weights(), self.bound)
+    pub fn attempt(&self, words: &Words, training: &Training) -> Encoding {
+        self.attempt_under(self.terms.clip_norm, words, training)
     }
 
-    pub fn sizes(&self, mean: &dyn Mean) -> Vec<PieceSize> {
-        let strips = (0..self.cut.pieces().len()).into_par_iter();
-        strips.flat_map(|strip| mean.read(strip, &mut |_, _, _| ()).unwrap()).collect()
+    pub fn attempt_under(&self, clip_norm: ClipNorm, words: &Words, training: &Training) -> Encoding {
+        let plan = Plan { words: words.clone(), rotation: training.rotation, ..Plan::default() };
+        Encoding::new(&Terms { clip_norm, ..self.terms.clone() }, &plan, training.weights()).unwrap()
     }
 
-    /// A tensor without pieces has no values here.
-    pub fn values(&self, mean: &dyn Mean) -> Values {
-        let mut values = vec![Vec::new(); self.terms.tensors.len()];
-        for strip in 0..self.cut.pieces().len() {
-            let mut append = |tensor: usize, first, run: &[f64]| {
-                assert_eq!(values[tensor].len(), first);
-                values[tensor].extend(run);
+    /// The mean that the sum `words` stands for, before any row is cleared.
+    pub fn mean(&self, encoding: &Encoding, training: &Training, words: &Vec<i64>) -> Values {
+        let mut values = Vec::from_iter(self.terms.tensors.iter().map(|it| vec![f64::NAN; it.len]));
+        let mean = encoding.mean(training.weights(), words, IdleRows::Kept);
+        for strip in 0..encoding.strips() {
+            let mut place = |tensor: usize, first: usize, run: &[f64]| {
+                values[tensor][first..][..run.len()].copy_from_slice(run);
             };
-            mean.read(strip, &mut append).unwrap();
+            mean.read(strip, &mut place).unwrap();
         }
         values
     }
@@ -142,11 +164,11 @@ impl Study {
 impl Training {
     pub fn new(terms: &Terms, seed: u64) -> Self {
         Self {
-            rotation: Rotation::new(blake3::hash(&seed.to_le_bytes()).into()),
+            rotation: blake3::hash(&seed.to_le_bytes()).into(),
             sites: Vec::new(),
+            base: Vec::new(),
             total: terms.tensors.iter().map(|it| vec![0.0; it.len]).collect(),
             noise_squares: vec![0.0; terms.tensors.len()],
-            seed,
         }
     }
 
@@ -183,34 +205,57 @@ impl Training {
             }
         };
         self.total.par_iter_mut().zip(&mut self.noise_squares).enumerate().for_each(add_to_total);
-        let key = blake3::hash([self.seed, self.sites.len() as u64].map(u64::to_le_bytes).as_flattened());
+        let plan = Plan { rotation: self.rotation, ..Plan::default() };
+        let encoding = Encoding::new(&study.terms, &plan, Weights::of([1])).unwrap();
+        let surveyed = encoding.survey(Trained { update: &update, base }, self.sites.len() as u32).unwrap();
         let take = |tensor: usize| floats(std::mem::take(&mut update[tensor]));
-        self.sites
-            .push((Turned::new(&study.cut, &self.rotation, key.as_bytes(), base, &noises, take), weight));
+        let prepared = encoding.prepare(surveyed, base, take).unwrap().into();
+        let update = Vec::from_iter(update.into_iter().map(|it| Vec::from_iter(it.into_iter().map(T::into))));
+        self.base.clone_from(&update);
+        self.base.iter_mut().enumerate().for_each(|(tensor, old)| base.read(tensor, 0, old));
+        self.sites.push(Site { prepared, update, weight });
     }
 
     pub fn weights(&self) -> Weights {
-        Weights::of(self.sites.iter().map(|it| it.1))
+        Weights::of(self.sites.iter().map(|it| it.weight))
     }
 
-    pub fn samples(&self, attempt: &Attempt) -> Vec<i64> {
-        let of_site = |(turned, weight): &(Turned, u32)| turned.upload(attempt, 1.0, *weight).samples();
-        let add = |a: Vec<i64>, b: Vec<i64>| a.into_iter().zip(b).map(|(a, b)| a + b).collect();
-        self.sites.par_iter().map(of_site).reduce_with(add).unwrap()
+    pub fn upload<'a>(&'a self, site: usize, encoding: &'a Encoding) -> Upload<'a> {
+        let Site { prepared, update, weight } = &self.sites[site];
+        let trained = Trained { update, base: &self.base };
+        encoding
+            .upload(Contribution { trained, sums: &[], weight: *weight, seed: 0 }, prepared.clone())
+            .unwrap()
+    }
+
+    /// The opening of a sum whose size reports say that every site has moved.
+    pub fn opening<'a>(&self, encoding: &'a Encoding, forecast: &Forecast) -> Opening<'a> {
+        let mut reports = [0; TOP_CLASS as usize + 1];
+        reports[TOP_CLASS as usize] = self.sites.len() as i64;
+        match encoding.review(forecast, &reports, &Vec::from_iter(self.sites.iter().map(|it| it.weight)), 0) {
+            Review::Open(opening) => opening,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// The sum of the move marks and the samples.
+    pub fn samples(&self, encoding: &Encoding) -> Vec<i64> {
+        let of_site = |site: usize| self.upload(site, encoding).samples(&[site as u8; 32]).to_signed();
+        (0..self.sites.len()).into_par_iter().map(of_site).reduce_with(add).unwrap()
     }
 
     /// The sum of the true integers.
-    pub fn words(&self, attempt: &Attempt) -> Vec<i64> {
-        let uploads = Vec::from_iter(self.sites.iter().map(|(it, weight)| it.upload(attempt, 1.0, *weight)));
-        let mut words = vec![0i64; attempt.words() as usize];
-        words.par_chunks_mut(1 << 14).enumerate().for_each(|(index, words)| {
-            let mut own = vec![0; words.len()];
-            for upload in &uploads {
-                upload.read((index as u64) << 14, &mut own);
-                words.iter_mut().zip(&own).for_each(|(word, &own)| *word = word.wrapping_add(own));
-            }
-        });
-        words
+    pub fn words(&self, encoding: &Encoding) -> Vec<i64> {
+        let uploads = Vec::from_iter((0..self.sites.len()).map(|site| self.upload(site, encoding)));
+        let of_row = |row: wardround_proofs::Row| {
+            let of_site = |upload: &Upload| {
+                let mut own = vec![0; row.len];
+                upload.read(&row, &mut own).unwrap();
+                own
+            };
+            uploads.iter().map(of_site).reduce(add).unwrap()
+        };
+        Vec::from_iter(encoding.layout().rows()).into_par_iter().flat_map_iter(of_row).collect()
     }
 
     pub fn exact_mean(&self, tensor: usize) -> impl Iterator<Item = f64> {
@@ -240,13 +285,21 @@ impl Version {
     }
 }
 
-pub fn read_from(words: &[i64]) -> impl Fn(u64, &mut [i64]) -> Result<(), wardround_proofs::Stopped> + Sync {
-    |first, integers| {
-        integers.copy_from_slice(&words[first as usize..][..integers.len()]);
-        Ok(())
-    }
+pub fn sizes(encoding: &Encoding, mean: &dyn Mean) -> Vec<PieceSize> {
+    (0..encoding.strips())
+        .into_par_iter()
+        .flat_map(|strip| mean.read(strip, &mut |_, _, _| ()).unwrap())
+        .collect()
+}
+
+pub fn row_of(samples: &[i64]) -> wardround_words::Words {
+    wardround_words::Words::from_signed(SAMPLE_WIDTH, samples)
 }
 
 pub fn norm(values: impl IntoIterator<Item = f64>) -> f64 {
     values.into_iter().map(|it| it * it).sum::<f64>().sqrt()
+}
+
+fn add(a: Vec<i64>, b: Vec<i64>) -> Vec<i64> {
+    a.into_iter().zip(b).map(|(a, b)| a.wrapping_add(b)).collect()
 }

@@ -2,10 +2,11 @@
 
 use std::fmt::Write;
 
+use wardround_encoding::Floats;
 use wardround_encoding::rounding::stream_of;
-use wardround_turning::{Floats, Plan};
+use wardround_plan::{Terms, Words};
 
-use crate::study::{Study, Training, read_from, terms};
+use crate::study::{Study, Training, terms};
 
 const LENGTHS: [usize; 2] = [(1 << 19) - 1024 - 5, 1025];
 
@@ -27,21 +28,21 @@ fn values(seed: u32, size: f32) -> Vec<Vec<f32>> {
 
 #[test]
 fn the_vectors_are_those_of_the_specification() {
-    let mut study = Study { row_lens: vec![100, 1], ..Study::new(terms(LENGTHS, 0.001)) };
+    let mut study = Study::new(Terms { row_lens: vec![100, 1], ..terms(LENGTHS, 0.001) });
     let (mut training, base) = (Training::new(&study.terms, 1), values(0, 0.5));
     (1..=3).for_each(|site| training.add(&study, &base, values(site, 0.001), site, Floats::Single));
     let mut lines = String::new();
     for name in ["first", "second", "forecast", "wide"] {
         if name == "wide" {
-            study.planner.note_failed_check();
+            study.forecast.note_failed_check();
         }
-        let attempt = study.attempt(&study.planner.plan(0), &training);
+        let attempt = study.attempt(&study.forecast.plan.words, &training);
         let [samples, words] = [training.samples(&attempt), training.words(&attempt)]
             .map(|it| digest(it.into_iter().map(i64::cast_unsigned)));
         let saved = study.save(&training);
         let mean =
             digest(saved.mean.concat().into_iter().chain(saved.accepted.download_errors).map(f64::to_bits));
-        let next = serde_json::to_string(&study.planner).unwrap();
+        let next = serde_json::to_string(&study.forecast.planner).unwrap();
         for (what, value) in [("samples", samples), ("words", words), ("mean", mean), ("planner", next)] {
             writeln!(lines, "{name}\t{what}\t{value}").unwrap();
         }
@@ -57,11 +58,11 @@ fn the_vectors_are_those_of_the_specification() {
 fn turning_back_gives_the_bits_of_the_textbook_loop_for_every_length() {
     let study = Study::new(terms([(1 << 19) - 1024], 0.001));
     let training = Training::of(&study, 2, [(vec![vec![0.0; (1 << 19) - 1024]], 1)]);
-    let attempt = study.attempt(&Plan::Wide, &training);
+    let attempt = study.attempt(&Words::Wide, &training);
     let words = Vec::from_iter(
-        (0..attempt.words() as i64).map(|at| (at * at).wrapping_mul(0x1e37_79b9_7f4a_7c15) >> 14),
+        (0..attempt.layout().values() as i64).map(|at| (at * at).wrapping_mul(0x1e37_79b9_7f4a_7c15) >> 14),
     );
-    let mean = study.values(&attempt.mean(&training.rotation, training.weights(), &read_from(&words), &[]));
+    let mean = study.mean(&attempt, &training, &words);
 
     let seed = blake3::hash(&2u64.to_le_bytes());
     let stream =
@@ -76,7 +77,7 @@ fn turning_back_gives_the_bits_of_the_textbook_loop_for_every_length() {
             }
         }
         let signs = stream.words(index, 0, piece.len / 32, &mut Vec::new()).concat();
-        let factor = attempt.unit(index) * (1.0 / (piece.len as f64).sqrt());
+        let factor = attempt.unit_and_width(0).0 * (1.0 / (piece.len as f64).sqrt());
         for (at, value) in values.into_iter().enumerate() {
             let sign = if signs[at / 8] >> (at % 8) & 1 == 1 { -1.0 } else { 1.0 };
             assert_eq!(mean[0][piece.first + at], value * factor * sign);

@@ -268,7 +268,7 @@ mod tests {
         assert!((0.8..1.05).contains(&small) && large < 0.55, "{small} {large}");
     }
 
-    /// The example `consortium_bits` of the encoding measures these widths.
+    /// The example `turning_bits` of the encoding measures these widths.
     #[test]
     fn a_large_model_takes_the_bits_that_its_precision_needs_however_it_is_clipped() {
         for clip_norm in ["outliers", "none", "median", "0.5"] {
