@@ -102,6 +102,11 @@ impl Encoding {
         self.placement.narrow_runs
     }
 
+    /// Whether the model has pieces, and the uploads have only their samples.
+    pub fn only_measures(&self) -> bool {
+        self.placement.sent.is_empty() && !self.cut.pieces().is_empty()
+    }
+
     /// The pieces of the large tensors. A small model has none.
     pub fn cut(&self) -> &Cut {
         &self.cut

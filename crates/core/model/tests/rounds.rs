@@ -97,7 +97,7 @@ fn a_round_whose_rounding_a_small_tau_would_magnify_is_repeated() {
             twins.step([0, 1, 2].map(|site| normal(3 * version + site, LEN, size)));
         }
         assert!(twins.worst_error < 1e-3, "{} under {tau}", twins.worst_error);
-        assert_eq!(twins.study.repeats.contains(&RepeatCause::TooCoarse), is_repeated, "{tau}");
+        assert_eq!(twins.study.repeats.contains(&RepeatCause::Misfit), is_repeated, "{tau}");
     }
 }
 
@@ -109,7 +109,7 @@ fn a_mean_that_nearly_cancels_the_momentum_is_repeated_with_a_finer_unit() {
     twins.step(same(first.clone()));
     twins.step(same(first.iter().zip(normal(2, LEN, |_| 1e-5)).map(|(it, rest)| rest - 0.5 * it).collect()));
     assert!(twins.worst_error < 1e-3, "{}", twins.worst_error);
-    assert_eq!(twins.study.repeats, [RepeatCause::TooCoarse]);
+    assert_eq!(twins.study.repeats, [RepeatCause::Misfit]);
 }
 
 #[test]
@@ -127,7 +127,7 @@ fn nesterov_keeps_to_the_precision_also_when_a_mean_nearly_cancels_its_momentum(
     twins.step(same(first.clone()));
     twins.step(same(first.iter().zip(normal(2, LEN, |_| 1e-5)).map(|(it, rest)| rest - it / 6.0).collect()));
     assert!(twins.worst_error < 1e-3, "{}", twins.worst_error);
-    assert_eq!(twins.study.repeats, [RepeatCause::TooCoarse]);
+    assert_eq!(twins.study.repeats, [RepeatCause::Misfit]);
 }
 
 #[test]

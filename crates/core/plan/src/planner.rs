@@ -1,8 +1,9 @@
-//! Chooses the words of the next attempt, from what the last ones have shown. There are no floats here.
+//! Chooses the words of the next attempt, from what the last ones have shown.
 
 use serde::{Deserialize, Serialize};
 
 use crate::forecast::{Forecast, Levels, Words};
+use crate::size::{Size, power_of_two};
 
 /// After so many misfits in one version, the words are wide.
 const MOST_MISFITS: u8 = 3;
@@ -55,6 +56,15 @@ impl Planner {
     }
 }
 
+impl Levels {
+    /// Levels for words that are so many bits longer at each end.
+    fn with_room(&self, bits: u8) -> Self {
+        let times = power_of_two(bits.into());
+        let pieces = self.pieces.iter().map(|level| Size::at_least(level.lifted() * times)).collect();
+        Self { pieces, extra_bits: self.extra_bits.saturating_add(2 * bits) }
+    }
+}
+
 impl Forecast {
     /// Notes that the size reports called for another clipping bound. The samples stayed masked, and the levels will change.
     pub fn note_new_bound(&mut self) {
@@ -84,8 +94,9 @@ impl Forecast {
         self.planner.digit_versions_left = DIGIT_VERSIONS;
     }
 
-    /// Notes the `levels` of a saved mean. `has_missed` says whether the forecast missed it, or would have.
-    pub fn note_saving(&mut self, levels: Levels, digits: Vec<u8>, has_missed: bool) {
+    /// Notes the `levels` of a saved mean. `has_missed` says whether the forecast missed it, or would have. While that is not
+    /// trusted, the next attempt only measures, unless the model is so small that some `room` in bits each way costs less.
+    pub fn note_saving(&mut self, levels: Levels, digits: Vec<u8>, has_missed: bool, room: u8) {
         let planner = &mut self.planner;
         if self.plan.words != Words::Wide {
             planner.narrow_versions = planner.narrow_versions.saturating_add(1) % FORGIVEN_AFTER;
@@ -106,6 +117,7 @@ impl Forecast {
             _ if has_suited && planner.misses.count_ones() < TOO_MANY_MISSES => {
                 Words::Forecast(levels.clone())
             }
+            _ if room > 0 => Words::Forecast(levels.with_room(room)),
             _ => Words::Samples,
         };
         self.plan.digits = digits;

@@ -297,6 +297,11 @@ impl Masked {
         self.round
     }
 
+    pub(super) fn has_only_samples(&self) -> bool {
+        let format = self.result.as_ref().ok().map(|(made, _)| &made.witness.body.format);
+        format.and_then(UploadFormat::planned).is_some_and(Encoding::only_measures)
+    }
+
     pub(super) fn into_result(self) -> Result<Made, WithdrawalCause> {
         self.result.map(|(made, _)| made).map_err(|error| match error {
             MaskError::Update(UpdateError::NotFinite { .. } | UpdateError::BeyondLimit { .. }) => {

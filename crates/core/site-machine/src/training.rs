@@ -30,6 +30,8 @@ pub(crate) struct Training {
     sealed: BTreeMap<Name, u32>,
     /// How the sum was clipped that the site has helped to open.
     opened_under: Option<Clipping>,
+    /// The site's last upload had only samples of its large tensors.
+    has_sent_samples: bool,
 }
 
 /// A finished update, ready to be encoded under any plan. Nothing changes it, so each attempt sends the same values.
@@ -138,6 +140,11 @@ impl Training {
 
     pub fn finished(&self) -> Option<&Finished> {
         if let Progress::Finished(finished) = &self.own.as_ref()?.progress { Some(finished) } else { None }
+    }
+
+    /// Returns whether the upload before this one had only samples, so that another was to be expected.
+    pub fn note_masked(&mut self, has_only_samples: bool) -> bool {
+        std::mem::replace(&mut self.has_sent_samples, has_only_samples)
     }
 
     pub fn note_sent(&mut self) {

@@ -7,7 +7,7 @@ use std::fs;
 use play::*;
 use wardround_identity::Digest;
 use wardround_model::Stored;
-use wardround_plan::{LIFT, Size, Span};
+use wardround_plan::Words;
 use wardround_protocol::{SiteEvent, Slice, Stage};
 use wardround_site_machine::Effect;
 
@@ -23,8 +23,7 @@ fn no_plan_has_a_site_hold_words_of_more_than_three_times_its_model() {
     let mut play = Play::with_parameters(4 << 20);
     play.invite_and_deal();
     let mut formed = play.form();
-    let finest = Span { error: Size::at_least(1e-60 * LIFT), peak: Size::at_least(1e9 * LIFT) };
-    formed.context.plan.tensors = vec![Some(finest)];
+    (formed.context.plan.words, formed.context.plan.digits) = (Words::Wide, vec![u8::MAX]);
     play.tell(0, Stage::Upload, [SiteEvent::Placement(play.placement(&formed, 0))]);
     let Some(Effect::Mask(job)) = play.step_only(0, play.trained(0.5)).pop() else { panic!("no mask job") };
 
@@ -41,5 +40,5 @@ fn no_plan_has_a_site_hold_words_of_more_than_three_times_its_model() {
 
     assert_eq!(Digest::from(hasher.finalize()), outgoing.upload.body.hash);
     assert!(slice.open(&outgoing.upload.body.hash, 5_000_000..5_000_100).is_some());
-    assert!(words.size() > 9 * model && held < 3 * model, "{held} bytes for {} of words", words.size());
+    assert!(words.size() > 6 * model && held < 3 * model, "{held} bytes for {} of words", words.size());
 }

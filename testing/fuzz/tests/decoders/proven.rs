@@ -4,7 +4,7 @@ use wardround_fixtures::{CurrentStudy, admit, root};
 use wardround_fuzz::{Shape, fuzz};
 use wardround_identity::{Digest, Role, codec};
 use wardround_ledger::{BadTrailer, Command, Finding};
-use wardround_plan::{Clipping, Median, Plan, Size, Span};
+use wardround_plan::{Clipping, Levels, Median, Plan, Size, Words};
 use wardround_protocol::*;
 
 use crate::story::{self, STORY, examine, key};
@@ -13,10 +13,10 @@ use crate::wire::fuzz_value;
 #[test]
 fn no_context_gives_a_format_that_upsets_a_site() {
     let (charter, model) = (&STORY.study.charter.body, story::model());
-    let span = Span { error: Size::at_most(1e140), peak: Size::at_least(1e154) };
+    let words = Words::Forecast(Levels { pieces: vec![Size::at_most(1e150); 3], extra_bits: 1 });
     let clipping =
         Clipping { bound: Some(80), median: Some(Median { class: 70, position: 9 }), is_fixed: false };
-    let plan = Plan { clipping, tensors: vec![Some(span), None, Some(span)], has_safe_widths: false };
+    let plan = Plan { clipping, words, digits: vec![1, 0, 2], rotation: [7; 32] };
     fuzz_value("context", &[Context { plan, ..placement().context }], |context| {
         if let Ok(format) = context.format(model.layout(), charter) {
             assert!(format.body_bytes(context.weights.heaviest) < 1 << 20);

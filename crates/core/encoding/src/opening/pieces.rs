@@ -27,6 +27,10 @@ const SPARE: f64 = 1.15;
 /// A tensor gets further digits before it needs them if its step may fall by less than this.
 const HEADROOM: f64 = 4.0;
 
+/// An attempt that only measures takes about as long as sending twice so many bits does.
+const CHEAP_BITS: usize = 1 << 22;
+const MOST_ROOM: usize = 3;
+
 impl Opening<'_> {
     /// The level of each piece of the mean, by the sum of its samples.
     pub(super) fn sampled_levels(&self, mut samples: &[i64]) -> Vec<f64> {
@@ -65,6 +69,12 @@ impl Opening<'_> {
             let grids = Grids::new(&encoding.terms, &encoding.cut, &plan, encoding.cohort, encoding.bound);
             !self.fits(grids.pieces(), sampled)
         })
+    }
+
+    /// By how many bits at each end all narrow words can be longer, for less than an attempt that only measures.
+    pub(super) fn cheap_room(&self) -> u8 {
+        let values: usize = self.encoding.cut.pieces().iter().map(|piece| piece.len).sum();
+        (CHEAP_BITS / values.max(1)).min(MOST_ROOM) as u8
     }
 
     /// Examines the tensor that has the pieces `own`, unless nobody moved it. `levels` are the true ones.

@@ -1,7 +1,7 @@
 //! The verdict on an opened sum: whether each tensor's words were wide enough, and its unit fine enough.
 
 use wardround_plan::classes::root;
-use wardround_plan::{self as plan, Forecast, LIFT, PieceSize, RepeatCause, Tensors, power_of_two};
+use wardround_plan::{Forecast, LIFT, PieceSize, RepeatCause, Tensors, power_of_two};
 use wardround_words::Words;
 
 use super::{Opening, Repeat};
@@ -110,7 +110,12 @@ impl Opening<'_> {
         // The optimizer's need swings from version to version, so it is given up only by one bit at a time.
         next.planner.optimizer_bits = optimizer_bits.max(next.planner.optimizer_bits.saturating_sub(1));
         let shown = self.shown(&levels, next.planner.optimizer_bits);
-        next.note_saving(shown, self.next_digits(&findings), self.misses_forecast(&sampled));
+        next.note_saving(
+            shown,
+            self.next_digits(&findings),
+            self.misses_forecast(&sampled),
+            self.cheap_room(),
+        );
         next.outliers = self.outliers_after_saving();
         next.plan.clipping = self.next_clipping(next.outliers);
         let download_error = |(tensor, finding): (usize, &Option<Finding>)| match finding {
@@ -143,8 +148,10 @@ impl Opening<'_> {
         }
         let mut next = self.forecast.clone();
         next.note_misfit(self.shown(&sampled, next.planner.optimizer_bits));
-        let has_words = self.encoding.plan.words != plan::Words::Samples;
-        Err(Repeat { cause: if has_words { RepeatCause::Misfit } else { RepeatCause::NoLevels }, next })
+        Err(Repeat {
+            cause: if self.encoding.only_measures() { RepeatCause::NoLevels } else { RepeatCause::Misfit },
+            next,
+        })
     }
 
     /// Examines a tensor without pieces, whose mean has this lifted norm.

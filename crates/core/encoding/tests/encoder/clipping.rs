@@ -61,7 +61,6 @@ fn a_misfit_keeps_the_bound_that_its_sum_clipped_at_and_a_saved_version_frees_it
         let bound = alliance.encoding().bound();
         let trainers =
             alliance.trainers(|task, tensor| if tensor == 1 { size } else { with_outlier(task, tensor) });
-        alliance.forecast.reported = None;
         assert!(alliance.attempt(0, &trainers, &|_, _, _| ()).is_err());
         assert!(alliance.forecast.plan.clipping.is_fixed && alliance.encoding().bound() == bound);
         alliance.save(&trainers);

@@ -15,9 +15,10 @@ fn settled(precision: f64) -> Study {
 #[test]
 fn ten_sites_send_less_than_18_or_12_bits_from_round_1_on() {
     for (precision, most) in [(0.001, 18.0), (0.1, 12.0)] {
-        let mut study = Study::new(terms([(1 << 18) + 5000], precision));
+        let mut study = Study::new(terms([(1 << 22) + 5000], precision));
+        let training = ten_sites(&study, 0, 1e-3);
         for version in 0..3 {
-            let saved = study.save(&ten_sites(&study, version, 1e-3));
+            let saved = study.save(&training);
             assert_eq!(saved.attempts.len(), if version < 2 { 2 } else { 1 });
             assert!((saved.bits as f64) < most * study.terms.tensors[0].len as f64);
         }
@@ -40,19 +41,19 @@ fn a_forecast_has_room_both_ways_and_any_jump_costs_one_more_upload() {
 }
 
 #[test]
-fn samples_go_first_while_the_forecast_would_have_missed_two_of_eight_versions() {
+fn a_small_model_has_more_room_while_the_forecast_would_have_missed_two_of_eight_versions() {
     let mut study = settled(0.001);
     let sizes = [1e-2, 1e-3].into_iter().chain([1e-3; 9]);
     let first_widths =
         (1..).zip(sizes).map(|(seed, size)| study.save(&ten_sites(&study, seed, size)).widths()[0]);
-    assert_eq!(Vec::from_iter(first_widths), [&[Some(17)][..], &[None; 8], &[Some(17); 2]].concat());
+    assert_eq!(Vec::from_iter(first_widths), [&[Some(17)][..], &[Some(23); 8], &[Some(17); 2]].concat());
 }
 
 #[test]
-fn samples_go_first_after_one_miss_too() {
+fn a_small_model_has_more_room_after_one_miss_too() {
     let mut study = settled(0.001);
     let first_widths = [1, 2, 3].map(|seed| study.save(&ten_sites(&study, seed, 1e-2)).widths()[0]);
-    assert_eq!(first_widths, [Some(17), None, Some(17)]);
+    assert_eq!(first_widths, [Some(17), Some(23), Some(17)]);
 }
 
 #[test]
@@ -64,7 +65,10 @@ fn a_row_that_begins_to_move_in_a_short_last_piece_fits_the_forecast() {
             update[row * 1024..][..1024].copy_from_slice(&normal(&mut rng, 1024, 1e-3));
         }
         let training = Training::of(&study, version, vec![(vec![update], 1); 3]);
-        assert_eq!(study.save(&training).attempts.len(), if version < 2 { 2 } else { 1 });
+        assert_eq!(
+            study.save(&training).widths(),
+            [&[None, Some(15)][..], &[Some(22)], &[Some(16)]][version as usize]
+        );
     }
 }
 
@@ -74,7 +78,7 @@ fn sites_that_are_never_counted_cost_bits_but_no_second_upload() {
     for version in 0..3 {
         let training = ten_sites(&study, version, 1e-3);
         let saved = study.save(&training);
-        assert_eq!(saved.widths(), if version < 2 { vec![None, Some(18)] } else { vec![Some(19)] });
+        assert_eq!(saved.widths(), [&[None, Some(18)][..], &[Some(25)], &[Some(19)]][version as usize]);
         assert!(training.worst_error(&saved.mean) <= 0.001);
     }
 }

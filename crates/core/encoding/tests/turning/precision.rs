@@ -81,7 +81,7 @@ fn a_sum_of_3_to_300_unequal_sites_keeps_the_precision() {
             assert!(training.worst_error(&saved.mean) <= precision, "{sites} sites");
             assert_eq!(
                 saved.widths(),
-                if version < 2 { vec![None, Some(bits)] } else { vec![Some(bits + 1)] }
+                [&[None, Some(bits)][..], &[Some(bits + 7)], &[Some(bits + 1)]][version as usize]
             );
         }
     }
@@ -89,7 +89,7 @@ fn a_sum_of_3_to_300_unequal_sites_keeps_the_precision() {
 
 #[test]
 fn thousands_of_small_tensors_keep_the_precision_and_stay_narrow() {
-    let mut study = Study::new(terms((0..2000).map(|it| 1025 + it % 7 * 170), 0.001));
+    let mut study = Study::new(terms((0..2000).map(|it| 1225 + it % 7 * 170), 0.001));
     let mut rng = rng(2);
     for version in 0..4 {
         let sizes = Vec::from_iter((0..2000).map(|it| 1e-2 / (1 + it) as f32 * rng.random_range(0.6..1.6)));

@@ -94,8 +94,7 @@ impl Study {
         for _ in 0..4 {
             self.forecast.plan.rotation = training.rotation;
             let encoding = Encoding::new(&self.terms, &self.forecast.plan, cohort).unwrap();
-            let has_words = self.cut.tensors().any(|(tensor, _)| encoding.unit_and_width(tensor).0 > 0.0);
-            let width = has_words.then(|| encoding.layout().row(0).word_bits.into());
+            let width = (!encoding.only_measures()).then(|| encoding.layout().row(0).word_bits.into());
             bits += 8 * bytes_of(encoding.layout()) + 64 * encoding.samples() as u64;
             let mut samples = training.samples(&encoding);
             (self.falsify)(&mut samples[self.terms.tensors.len()..]);

@@ -154,16 +154,16 @@ fn no_sum_is_opened_in_which_a_forger_has_hidden_that_honest_sites_were_clipped(
 }
 
 #[test]
-fn a_sum_that_wrapped_or_was_too_coarse_counts_as_opened_and_is_repeated_with_nobody_blamed() {
-    for (second_tensor, cause) in [(2e-2, RepeatCause::Wrapped), (1e-12, RepeatCause::TooCoarse)] {
+fn a_sum_that_was_too_large_or_too_small_for_its_words_counts_as_opened_and_is_repeated_with_nobody_blamed() {
+    for (second_tensor, cause) in [(2e-2, RepeatCause::Misfit), (1e-12, RepeatCause::Misfit)] {
         let mut rig = with_two_large_tensors();
         rig.scales = vec![1.0, second_tensor / rig.update];
         rig.seal_with(0..QUORUM);
         assert!(
             matches!(rig.conclude(), Decision::Repeat { after: Pass::Updates, cause: it, .. } if it == cause)
         );
-        assert!(rig.events.contains(&Event::Recalibrated { round: 2, cause }));
-        assert!(rig.events.contains(&Event::Aborted { round: 2, reason: AbortReason::Recalibrate }));
+        assert!(rig.events.contains(&Event::Recalibrated { round: 3, cause }));
+        assert!(rig.events.contains(&Event::Aborted { round: 3, reason: AbortReason::Recalibrate }));
         assert!(!rig.events.iter().any(|event| matches!(event, Event::InquestOpened { .. })));
         assert!(rig.ledger.suspended().is_empty());
 
@@ -186,9 +186,23 @@ fn words_that_hide_behind_a_wrap_are_blamed_in_the_second_round() {
     });
     assert!(matches!(
         endings,
-        [Decision::Repeat { cause: RepeatCause::Wrapped, .. }, Decision::Investigate(_)]
+        [Decision::Repeat { cause: RepeatCause::FailedCheck, .. }, Decision::Investigate(_)]
     ));
     assert_eq!(rig.version(), 1);
+}
+
+/// Otherwise a misfit in that attempt would have all sites train again.
+#[test]
+fn the_last_attempt_with_one_training_is_wide() {
+    let mut rig = with_two_large_tensors();
+    let is_wide = [(); 4].map(|()| {
+        rig.seal_with(0..QUORUM);
+        let plan = rig.ledger.round().unwrap().context().unwrap().plan.clone();
+        assert_eq!(plan.rotation, *rig.ledger.study().unwrap().newest().hash.as_bytes());
+        rig.order(Decision::Abort(AbortReason::TooFewShares));
+        plan.words == wardround_plan::Words::Wide
+    });
+    assert_eq!(is_wide, [false, false, false, true]);
 }
 
 #[test]
@@ -207,7 +221,8 @@ fn no_version_is_made_from_the_check_of_another_sum() {
     let mut rig = Rig::at(Stage::Unmask);
     let (format, mut sum) = (&rig.send_releases(0..THRESHOLD).format(), rig.masked_sum());
     let (round, rng) = (rig.ledger.unmasking_after(Pass::Updates).unwrap(), &mut StdRng::seed_from_u64(0));
-    let total = round.counted.total(format, 0..format.marks_row(), |site| sum.commitments.get(site)).unwrap();
+    let total =
+        round.counted.total(format, 0..format.samples_row(), |site| sum.commitments.get(site)).unwrap();
     format.mask(&round.opened(Pass::Updates).unwrap().masker(format.layout()), format.rows(), &mut sum.words);
     let reviewed = round.review(format, &total, format.integers(format.rows(), &sum.words), rng).unwrap();
 
@@ -216,8 +231,15 @@ fn no_version_is_made_from_the_check_of_another_sum() {
     let zeros = vec![0; layout.values() as usize + layout.classes()];
     let checked =
         of_nobody.checked_sum([of_nobody.check(0..layout.row_count(), zeros, &[], rng).unwrap().range()]);
-    let (marks, metrics) = (&rig.encode(0).1, &rig.encode(0).1);
-    let sum = Sum { vote: None, checked: checked.unwrap(), figures: &Default::default(), marks, metrics };
+    let (samples, metrics) = (&rig.encode(0).1, &rig.encode(0).1);
+    let sum = Sum {
+        vote: None,
+        checked: checked.unwrap(),
+        figures: &Default::default(),
+        layout: rig.model.layout(),
+        samples,
+        metrics,
+    };
     let made = round.judge(format, &reviewed, sum, &rig.model);
     assert!(matches!(made, Err(Failure::Node(_))));
     assert!(matches!(round.failure(format, &reviewed, SumError::Changed { row: 0 }), Failure::Node(_)));
@@ -314,6 +336,8 @@ fn with_two_large_tensors() -> Rig {
     rig.model = Model::from_tensors([("first", 99_000), ("second", 51_000)].map(tensor)).unwrap();
     assert_eq!(rig.apply(rig.start_study(&[0, 1])), Outcome::Done);
     (rig.update, rig.scales) = (1e-2, vec![1.0, 1e-2]);
+    rig.seal_with(0..QUORUM);
+    assert!(matches!(rig.conclude(), Decision::Repeat { cause: RepeatCause::NoLevels, .. }));
     rig.seal_with(0..QUORUM);
     assert!(matches!(rig.conclude(), Decision::Save(_)));
     rig

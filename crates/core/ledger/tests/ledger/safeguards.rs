@@ -8,7 +8,7 @@ use wardround_identity::{
 };
 use wardround_ledger::{Command, Decision, Entry, Outcome, Rejection, Verdict};
 use wardround_model::{DType, Layout, Tensor};
-use wardround_plan::{Forecast, Size, Span};
+use wardround_plan::{Forecast, Levels, Size, Words};
 use wardround_protocol::release::formats;
 use wardround_protocol::{
     Complaint, Confirm, Line, MAX_AVERAGED_TENSORS, MAX_INVITED, NodeChange, Operation, Refusal, SiteMessage,
@@ -248,14 +248,11 @@ fn the_forecast_of_every_study_that_may_start_fits_in_the_log() {
     let most = MAX_AVERAGED_TENSORS;
     assert_eq!([check(most), check(most + 1)], [Ok(()), Err(TooLarge::Tensors(most + 1))]);
 
-    let span = Span { error: Size(u16::MAX), peak: Size(u16::MAX) };
-    let mut forecast = Forecast {
-        history: vec![vec![span; 8]; most],
-        idle_versions: vec![u8::MAX; most],
-        doubted: vec![true; most],
-        ..Default::default()
-    };
-    forecast.plan.tensors = vec![Some(span); most];
+    // So many tensors have at most four pieces each on average, in a model of the most values.
+    let levels = Levels { pieces: vec![Size(u16::MAX); 4 * most], extra_bits: 0 };
+    let mut forecast = Forecast::default();
+    (forecast.plan.words, forecast.plan.digits) = (Words::Forecast(levels.clone()), vec![u8::MAX; most]);
+    forecast.planner.levels = Some(levels);
     // The replicated log takes commands of up to 16 MiB.
     assert!(
         wardround_identity::codec::encode(&Decision::OpenSum { forecast, idle_sites: 0 }).len() < 14 << 20

@@ -20,7 +20,7 @@ fn a_finished_study_keeps_nothing_for_each_tensor_once_another_has_started() {
     rig.steer(Steering::Stop);
     let forecast = |rig: &Rig| rig.ledger.studies().iter().next().unwrap().forecast().clone();
     let learned = forecast(&rig);
-    assert!(!learned.history.is_empty());
+    assert!(learned.planner.levels.is_some());
     assert_eq!(rig.start_another("next"), Outcome::Done);
     assert_eq!(forecast(&rig), wardround_plan::Forecast::with_clipping(learned.plan.clipping));
 }

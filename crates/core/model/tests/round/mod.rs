@@ -1,7 +1,7 @@
 //! A study without masks or proofs: each site encodes its update, and the sum of the integers makes the next version.
 #![allow(dead_code, reason = "each test program uses a part")]
 
-use wardround_encoding::{Contribution, Encoding, MARK_WIDTH, Repeat, Review, Trained};
+use wardround_encoding::{Contribution, Encoding, IdleRows, Repeat, Review, SAMPLE_WIDTH, Trained};
 use wardround_model::{Model, Next, Optimizer, Parent, ServerStep, Stepper, Update, UpdateLimits};
 use wardround_plan::{DEFAULT_PRECISION, Forecast, RepeatCause, Weights};
 use wardround_proofs::{Row, Rows};
@@ -46,7 +46,7 @@ impl Study {
                     return next;
                 }
                 Err(Repeat { cause, next }) => {
-                    self.repeats.push(cause);
+                    self.repeats.extend((cause != RepeatCause::NoLevels).then_some(cause));
                     self.forecast = next;
                 }
             }
@@ -59,7 +59,7 @@ impl Study {
         let encoding = Encoding::new(&terms, &self.forecast.plan, Weights::of(WEIGHTS)).unwrap();
         let layout = encoding.layout();
         let mut sum = vec![0; layout.values() as usize + layout.classes()];
-        let mut marks = Words::zeros(MARK_WIDTH, terms.tensors.len());
+        let mut samples = Words::zeros(SAMPLE_WIDTH, encoding.samples());
         for (seed, (update, weight)) in (0..).zip(updates.iter().zip(WEIGHTS)) {
             let trained = Trained { update, base: &self.model };
             let upload = encoding.encode(Contribution { trained, sums: &[], weight, seed }).unwrap();
@@ -68,7 +68,7 @@ impl Study {
                 upload.read(&row, &mut integers).unwrap();
                 sum[row.first_value as usize..].iter_mut().zip(integers).for_each(|(sum, it)| *sum += it);
             }
-            marks.add(&upload.marks(&[seed as u8; 32]));
+            samples.add(&upload.samples(&[seed as u8; 32]));
         }
         let opening = match encoding.review(&self.forecast, &sum[layout.values() as usize..], &WEIGHTS, 1) {
             Review::Open(opening) => opening,
@@ -77,12 +77,13 @@ impl Study {
         };
         let (optimizer, state) = (self.optimizer, self.state.as_deref());
         let stepper = Stepper { optimizer, base: &self.model, state, compact_steps: true };
-        let (mean, strips) = (encoding.mean(Weights::of(WEIGHTS), &sum), encoding.strips());
-        let figures = stepper.measure(&mean, strips).unwrap();
+        let (mean, strips) =
+            (|idle_rows| encoding.mean(Weights::of(WEIGHTS), &sum, idle_rows), encoding.strips());
+        let figures = stepper.measure(&mean(IdleRows::Kept), strips).unwrap();
         let sensitivities = figures.sensitivities(terms.tensors.len());
-        let accepted = opening.judge(&figures.sizes, &marks, &self.model, &sensitivities)?;
+        let accepted = opening.judge(&figures.sizes, &samples, &self.model, &sensitivities)?;
         let (rounding, errors) = (opening.most_rounding(), accepted.download_errors);
-        let next = stepper.take(&mean, strips, &rounding, &errors).unwrap();
+        let next = stepper.take(&mean(IdleRows::Cleared), strips, &rounding, &errors).unwrap();
         assert!(shared_out(stepper, &encoding, &sum, &rounding, &errors) == next);
         Ok((next, accepted.next))
     }
@@ -101,7 +102,13 @@ fn shared_out(from: Stepper, encoding: &Encoding, sum: &dyn Rows, rounding: &[f6
             assert!(own.iter().any(|rows| rows.contains(&row.index)));
             sum.read(row, values)
         };
-        step.take(&recipe, &encoding.mean(Weights::of(WEIGHTS), &own_rows), strips, &mut parent()).unwrap()
+        step.take(
+            &recipe,
+            &encoding.mean(Weights::of(WEIGHTS), &own_rows, IdleRows::Cleared),
+            strips,
+            &mut parent(),
+        )
+        .unwrap()
     });
     from.assemble(&recipe, slices, len / 7).unwrap()
 }

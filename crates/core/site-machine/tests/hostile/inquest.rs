@@ -115,7 +115,8 @@ fn under_any_plan_a_site_gives_a_true_answer_of_one_length_whatever_the_size_of_
             let mut play = Play::with_parameters(PARAMETERS + 1);
             play.invite_and_deal();
             let mut formed = play.form();
-            formed.context.plan = plan.clone();
+            formed.context.plan =
+                wardround_plan::Plan { rotation: formed.context.plan.rotation, ..plan.clone() };
             play.tell(VICTIM, Stage::Upload, [SiteEvent::Placement(play.placement(&formed, VICTIM))]);
             play.train(VICTIM, value);
             play.prove(VICTIM);

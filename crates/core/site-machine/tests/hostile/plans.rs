@@ -1,6 +1,6 @@
 //! A coordinator that lies about the plan, in order to learn the size of an update from what a site does with it.
 
-use wardround_plan::{Clipping, LIFT, Plan, Size, Span};
+use wardround_plan::{Clipping, LIFT, Levels, Plan, Size, Words};
 use wardround_protocol::{SiteEvent, Stage};
 use wardround_site_machine::{Effect, Misbehaviour};
 
@@ -9,14 +9,16 @@ use crate::play::*;
 
 /// Plans under which the updates below wrap many times, are rounded away, need further digits, or are clipped.
 pub fn lying_plans() -> Vec<Plan> {
-    let span = |error: f64, peak: f64| {
-        Some(Span { error: Size::at_least(error * LIFT), peak: Size::at_least(peak * LIFT) })
+    let shown = |level: f64, extra_bits| {
+        Words::Shown(Levels { pieces: vec![Size::at_least(level * LIFT); 9], extra_bits })
     };
-    let spans = [span(1e-9, 1e-8), span(1e9, 1e9), span(1e-60, 1e9), span(1e9, 1e-60)];
-    let mut plans = Vec::from_iter(spans.map(|span| Plan { tensors: vec![span], ..Plan::default() }));
+    let words = [(shown(1e-9, 0), 0), (shown(1e9, 0), 0), (shown(1e-60, 12), 0), (Words::Wide, u8::MAX)];
+    let mut plans =
+        Vec::from_iter(words.map(|(words, digits)| Plan { words, digits: vec![digits], ..Plan::default() }));
     for bound in [0, 255] {
         plans.push(Plan {
             clipping: Clipping { bound: Some(bound), ..Clipping::default() },
+            words: shown(1e-4, 0),
             ..Plan::default()
         });
     }
@@ -26,10 +28,10 @@ pub fn lying_plans() -> Vec<Plan> {
 #[test]
 fn under_any_plan_a_site_sends_as_many_bytes_and_a_true_proof_whatever_the_size_of_its_update() {
     for plan in lying_plans() {
-        let mut play = Play::with_parameters(PARAMETERS + 1);
+        let mut play = Play::with_parameters(wardround_plan::SMALL_MODEL + 1);
         play.invite_and_deal();
         let mut formed = play.form();
-        formed.context.plan = plan.clone();
+        formed.context.plan = Plan { rotation: formed.context.plan.rotation, ..plan.clone() };
         let mut seen = Vec::new();
         for (site, value) in [0.0, 1e-30, 1e-4, 1.0].into_iter().enumerate() {
             let mut effects =
@@ -54,9 +56,19 @@ fn under_any_plan_a_site_sends_as_many_bytes_and_a_true_proof_whatever_the_size_
 fn a_plan_beyond_the_public_limits_is_refused_by_every_site_whatever_its_update() {
     let mut liar = Coordinator::new(Play::dealt());
     let mut formed = liar.play.form();
-    formed.context.plan.tensors = vec![None; 2];
+    formed.context.plan.digits = vec![0; 2];
     assert_eq!(liar.place(0..SITES, &formed), all(0..SITES, Misbehaviour::UnusableEncoding));
     assert!(liar.play.sent.uploads.is_empty());
+}
+
+#[test]
+fn no_site_turns_its_update_by_a_seed_of_the_coordinators_choice() {
+    let mut play = Play::with_parameters(wardround_plan::SMALL_MODEL + 1);
+    play.invite_and_deal();
+    let mut liar = Coordinator::new(play);
+    let mut formed = liar.play.form();
+    formed.context.plan.rotation[0] ^= 1;
+    assert_eq!(liar.place(0..SITES, &formed), all(0..SITES, Misbehaviour::UnusableEncoding));
 }
 
 /// The same update under two units and one mask would give both words away.

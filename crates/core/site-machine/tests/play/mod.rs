@@ -416,7 +416,10 @@ impl Play {
             ring: Ring::for_cohort(cohort.members.len() as u32, QUORUM, COLLUDERS),
             quorum: QUORUM,
             weights: cohort.weights(),
-            plan: Default::default(),
+            plan: wardround_plan::Plan {
+                rotation: *self.invitation.base.hash.as_bytes(),
+                ..Default::default()
+            },
             is_scoring: self.invitation.is_scoring,
             rotation: self.invitation.charter.body.privacy.map(|_| Digest::of(b"the rotation's seed")),
         };

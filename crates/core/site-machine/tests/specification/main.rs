@@ -13,7 +13,7 @@ use rayon::prelude::*;
 use wardround_encoding::{Contribution, words_of};
 use wardround_identity::{Digest, Role, Terms, Time, codec};
 use wardround_model::{DType, Evaluation, Model, Reporter, Tensor, Trained, Update};
-use wardround_plan::{LIFT, Plan, Size, Span};
+use wardround_plan::{LIFT, Levels, Plan, Size};
 use wardround_protocol::{
     Cohort, Committee, Context, Cursor, Deal, SiteEvent, Stage, layout_digest, metric_row,
 };
@@ -144,10 +144,13 @@ impl Study {
     fn form_cohort(&self, play: &mut Play, committee: &Committee) -> Formed {
         play.tell_each(0..self.sites, Stage::Deal, |_, _| SiteEvent::Committee(committee.clone().into()));
         let cohort = Cohort::arrange(play.members());
-        // The first tensor has narrow words, unless the model is so small that all have 64 bits.
-        let first = Span { error: Size::at_least(1e-3 * LIFT), peak: Size::at_least(0.1 * LIFT) };
+        // The first pieces have narrow words, unless the model is so small that all have 64 bits.
+        let words = wardround_plan::Words::Shown(Levels {
+            pieces: vec![Size::at_least(1e-3 * LIFT); 99],
+            extra_bits: 0,
+        });
         let context = Context {
-            plan: Plan { tensors: vec![Some(first)], ..Plan::default() },
+            plan: Plan { words, rotation: *play.invitation.base.hash.as_bytes(), ..Plan::default() },
             committee: committee.digest(),
             ring: Ring::for_cohort(self.sites as u32, self.quorum, self.colluders),
             quorum: self.quorum,
@@ -172,7 +175,8 @@ fn encoded(update: &Update, play: &Play, formed: &Formed, site: usize, reference
     let (trained, seed) =
         (wardround_encoding::Trained { update, base: &play.model }, u32::from_le_bytes(seed));
     let upload = format.planned().unwrap().encode(Contribution { trained, sums: &[], weight, seed }).unwrap();
-    let uncommitted = [upload.marks(&reference.mark_key()), metric_row(&reporter.words(Some(&evaluation())))];
+    let uncommitted =
+        [upload.samples(&reference.mark_key()), metric_row(&reporter.words(Some(&evaluation())))];
     format.layout().rows().map(|row| words_of(&upload, &row).unwrap()).chain(uncommitted).collect()
 }
 

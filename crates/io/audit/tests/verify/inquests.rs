@@ -98,7 +98,7 @@ fn an_inquest_follows_a_spoiled_sum_and_hears_only_the_counted() {
 #[test]
 fn no_inquest_follows_narrow_words_that_failed_their_check() {
     let mut case = Case::new().ending(Some(AbortReason::Recalibrate));
-    *case.story.event("2 save") = Event::Recalibrated { round: 2, cause: RepeatCause::Wrapped };
+    *case.story.event("2 save") = Event::Recalibrated { round: 2, cause: RepeatCause::FailedCheck };
     let ending = [Event::Aborted { round: 2, reason: AbortReason::Recalibrate }, opened(2)];
     assert_eq!(case.then(ending).flaw(), Some(Flaw::GroundlessInquest(2)));
 }

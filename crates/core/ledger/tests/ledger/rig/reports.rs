@@ -1,6 +1,6 @@
 //! The leader's review of the size reports, for rounds whose uploads are encoded but not masked or proven.
 
-use wardround_encoding::{Exposure, MARK_WIDTH, Repeat, Review};
+use wardround_encoding::{Exposure, Repeat, Review, SAMPLE_WIDTH};
 use wardround_fixtures::CurrentStudy;
 use wardround_identity::Name;
 use wardround_ledger::Decision;
@@ -35,8 +35,10 @@ impl Rig {
         match format.planned().unwrap().review_with_resting(&forecast, reports, &weights, 1, resting) {
             Review::Open(opening) => {
                 let (forecast, idle_sites) = (opening.forecast().clone(), opening.idle_sites());
-                let learned =
-                    opening.judge(&[], &Words::from_signed(MARK_WIDTH, &[0]), &self.model, &[]).unwrap().next;
+                let learned = opening
+                    .judge(&[], &Words::from_signed(SAMPLE_WIDTH, &[0]), &self.model, &[])
+                    .unwrap()
+                    .next;
                 (Decision::OpenSum { forecast, idle_sites }, Some(learned))
             }
             Review::Repeat(Repeat { cause, next }) => {

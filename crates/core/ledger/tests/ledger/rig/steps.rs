@@ -26,7 +26,7 @@ impl Rig {
 
     /// A decision to repeat the round after this pass, whatever the size reports say.
     pub fn repeat_after(&self, after: Pass) -> Decision {
-        Decision::Repeat { after, cause: RepeatCause::TooCoarse, next: Default::default() }
+        Decision::Repeat { after, cause: RepeatCause::Misfit, next: Default::default() }
     }
 
     pub fn open(&mut self) {

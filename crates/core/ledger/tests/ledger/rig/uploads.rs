@@ -22,7 +22,7 @@ impl Rig {
         self.ledger.round().unwrap().format(self.model.layout()).unwrap()
     }
 
-    /// What the site's agent would make of its update, and its move marks.
+    /// What the site's agent would make of its update, and its samples.
     pub fn encode(&self, site: usize) -> (Integers, Words) {
         let (Placement { context, own, .. }, format) = (self.placement(site), self.format());
         let update = self.updates.get(&site).unwrap_or(&self.update);
@@ -44,15 +44,15 @@ impl Rig {
             }
             integers
         };
-        (format.layout().rows().flat_map(read).collect(), upload.marks(&self.secrets(site).mark_key()))
+        (format.layout().rows().flat_map(read).collect(), upload.samples(&self.secrets(site).mark_key()))
     }
 
     /// The site's masked words for these integers.
-    pub fn mask(&self, site: usize, integers: &[i64], marks: &Words) -> Vec<u8> {
+    pub fn mask(&self, site: usize, integers: &[i64], samples: &Words) -> Vec<u8> {
         let format = self.format();
         let rows = (format.layout().rows())
             .map(|row| Words::from_signed(width_of(&row), &integers[row.first_value as usize..][..row.len]));
-        let mut words = Vec::from_iter(rows.chain([marks.clone()]).flat_map(|row| row.as_bytes().to_vec()));
+        let mut words = Vec::from_iter(rows.chain([samples.clone()]).flat_map(|row| row.as_bytes().to_vec()));
         words.resize(format.word_bytes() as usize, 0);
         format.mask(&self.masks(site).masker(format.layout()), format.rows(), &mut words);
         words
@@ -79,12 +79,12 @@ impl Rig {
 
     /// The site proves its update, masks what `patch` makes of it, and sends both to a node.
     pub fn send_upload(&mut self, site: usize, patch: impl FnOnce(&mut Integers)) -> ProvenUpload {
-        let (mut integers, marks) = self.encode(site);
+        let (mut integers, samples) = self.encode(site);
         let trailer = self.trailer(site, self.prove(site, &integers).unwrap());
         patch(&mut integers);
         self.bodies.insert(
             (self.round(), name(site)),
-            [self.mask(site, &integers, &marks), trailer.clone()].concat(),
+            [self.mask(site, &integers, &samples), trailer.clone()].concat(),
         );
         self.verify(site, &trailer).unwrap()
     }
