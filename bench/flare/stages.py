@@ -19,7 +19,10 @@ STAGES = {
     "to the trainer": "has a task",
     "train": "has trained",
     "submit": "has submitted",
-    "encode, prove, upload": "the update was accepted",
+    "encode, mask": "the update is masked",
+    "prove": "the proof has ended",
+    "rest of the upload": "has arrived",
+    "verify, store": "the update was accepted",
     "unmask, check": "has been checked and judged",
     "step, write": "a majority has made the version",
 }

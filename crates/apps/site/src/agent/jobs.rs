@@ -3,7 +3,7 @@
 //! With differential privacy, a step whose time may depend on the noise or on the update is given a fixed time.
 
 use tokio::time::{Instant, sleep};
-use tracing::warn;
+use tracing::{debug, warn};
 use wardround_net::blocking;
 use wardround_protocol::WithdrawalCause;
 
@@ -52,6 +52,7 @@ impl Jobs {
             (_, job) = tokio::join!(sleep(delay), workers.encode(job.values(), || job.round_update()));
         }
         let masked = workers.encode(job.values(), || job.run_with(keeping)).await;
+        debug!("the update is masked");
         update_log::report(&masked);
         Ok(masked)
     }
@@ -60,6 +61,7 @@ impl Jobs {
         let began = Instant::now();
         let proven = self.workers.prove(job.values(), || job.run(&mut rand::rng())).await;
         self.uplink.note_proof(began.elapsed(), matches!(&proven, Input::Proven(it) if it.is_made()));
+        debug!("the proof has ended");
         update_log::report(&proven);
         Ok(proven)
     }
