@@ -51,6 +51,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [The body of a proven upload](upload-body.md)
 - [Blame for a spoiled sum](blame.md)
 - [A site that spoiled one sum of a large model was not named](bug-spoiler-passes-for-a-wrap.md)
+- [An honest site that rebooted before each of two honest wraps was suspended](bug-reboot-before-a-wrap.md)
 - [Proofs in the ledger, and what the migration does with the old inquest](proofs-in-the-ledger.md)
 - [Differential privacy that the sites enforce](privacy.md)
 - [A crafted model that makes a trainer late](late-trainers.md)
@@ -165,6 +166,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Where the time goes at full size](where-the-time-goes.md)
 - [The prover against its roofline](proof-speed.md)
 - [Ring rows: a lattice hash under the commitments](ring-rows.md)
+- [Ring rows in the protocol, and the end of wrap repair](ring-rows-in-the-protocol.md)
 - [The first version's figures](first-version.md)
 - [The targets up to release 0.3.0, met and missed](targets.md)
 - [Figures from before release 0.4.0](earlier-figures.md)
@@ -708,7 +710,6 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [An aggregator can spoil one round of each study](bug-aggregator-spoils-a-round.md)
 - [An aggregator that forges an invitation can stop the sites that poll it](bug-aggregator-holds-its-sites.md)
 - [An honest neighbour of two silent sites is benched](bug-honest-neighbour-benched.md)
-- [An honest site that reboots before each of two honest wraps is suspended](bug-reboot-before-a-wrap.md)
 - [An upgrade stops every node, and cannot be undone](bug-no-rolling-upgrade.md)
 - [At a coarse `precision`, a light site can send more than its share](bug-rounding-room.md)
 - [Benching does not find two poisoners](bug-two-poisoners.md)

@@ -20,7 +20,7 @@ With `U = −2^111`, only the projections' boxes bound anything. At a million va
 5. Go on honestly with the changed values, and with no pad.
 
 The real verifier accepted **an update of norm 16,376 under a limit of 0.** Its rows' commitments were byte for byte those of the real prover. The attack took about a second, and nothing in it depends on that norm.
-The forger is [`collisions.rs`](../crates/core/ring-rows/src/tests/collisions.rs). The same code passes when it does not lie, so its refusal is no accident of its format.
+The forger is [`collisions.rs`](../crates/core/proofs/src/ring/tests/collisions.rs). The same code passes when it does not lie, so its refusal is no accident of its format.
 
 Our first plan was to add the collisions last, to the mixture alone. That needs a short solution of 128 equations in the field, which looked too dear. Changing the values *before* the projection is drawn leaves one equation.
 
@@ -53,7 +53,7 @@ Each bit less in a limb should double `t`. We found no real context with such a 
 
 ## What held
 
-These were run against the real verifier, in [`excesses.rs`](../crates/core/ring-rows/src/tests/excesses.rs):
+These were run against the real verifier, in [`excesses.rs`](../crates/core/proofs/src/ring/tests/excesses.rs):
 
 - Under a weight of 2^62, squares that are zero in 128 bits are refused.
 - A value in a tile's padding, or in an empty tile, can have a true proof. No sum with it alone opens.

@@ -1,6 +1,6 @@
-# An honest site that reboots before each of two honest wraps is suspended
+# An honest site that rebooted before each of two honest wraps was suspended
 
-**This bug is open** from a site's second such reboot in one study. The first is fixed.
+**This bug is fixed,** since [a wrap has no inquest any more](ring-rows-in-the-protocol.md). The rest of this entry describes release 0.5.0, which excused a site the first time.
 
 **How it showed.** An independent review listed it from reading (K81). One site's values overflow their words, which opens an inquest. Another had rebooted since its upload, and sat out two versions although nobody cheated.
 
@@ -19,5 +19,4 @@ A cheat is still suspended within the promised two lost rounds. An excused site 
 **Why the second time stays.** The nodes see the same of that site as of a cheat that has spoiled two rounds, and such a cheat must be suspended. So only the site could end it, by answering.
 Storing the high bits of only the values that wrapped would let the file's size and the time of the upload tell on the update. Storing all of them would, at the consortium's safe widths, add up to 13 bits to the 23 that each site writes for each value in every round. We did not build that.
 
-**The tests.** `honest_sites_that_reboot_before_an_honest_wrap_are_not_suspended` in [`inquest/wraps.rs`](../testing/dst/tests/inquest/wraps.rs) shows the fix, and [`test_reboot_before_a_wrap.py`](../python/tests/test_reboot_before_a_wrap.py) does so on real processes with 3, 5 and 12 unequal sites.
-`an_honest_site_that_reboots_before_each_of_two_honest_wraps_is_not_suspended` in [`inquest/open_bugs.rs`](../testing/dst/tests/inquest/open_bugs.rs) is expected to fail.
+**The tests.** `sites_that_reboot_or_are_away_after_each_of_three_failed_checks_are_not_suspended` in [`inquest/narrow_words.rs`](../testing/dst/tests/inquest/narrow_words.rs) shows the fix.

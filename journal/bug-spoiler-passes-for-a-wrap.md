@@ -1,6 +1,6 @@
 # A site that spoiled one sum of a large model was not named
 
-**This bug is fixed.** No release had it: 0.3.0 opened an inquest into every sum of noise.
+**This bug was fixed in releases 0.4.0 and 0.5.0.** We have since [taken that fix out](ring-rows-in-the-protocol.md), and the case is part of [an open one](bug-spoiler-unnamed.md).
 
 **How it showed.** [A review of the changed tests](changed-tests.md#a-second-review) found that every test of narrow words had its cheat go on cheating. A site that sent noise in one round, and was honest in the retry, was neither convicted nor suspended.
 The log blamed a wrap. Nothing wrong was saved, but the frozen promise D35 says that whoever spoils a sum is convicted or suspended.
@@ -34,7 +34,7 @@ A cheat gains little by that. The words stay safe for twice as many versions aft
 
 ## Changed tests
 
-The tests are in [`inquest/wraps.rs`](../testing/dst/tests/inquest/wraps.rs) and [`inquest/cheats.rs`](../testing/dst/tests/inquest/cheats.rs).
+The tests are in `inquest/wraps.rs` and [`inquest/cheats.rs`](../testing/dst/tests/inquest/cheats.rs).
 
 | Old test | Its replacement | Why |
 |---|---|---|

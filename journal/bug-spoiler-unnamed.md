@@ -18,4 +18,6 @@ We undid it. Both sites send nothing to the inquest, so any rule treats them ali
 **Why the hider cannot be named.** Take a second run in which the cheat is honest, and the absent neighbour has added the same error. The edge's commitment hides its mask, so the nodes see the same in both. A rule that suspends the cheat in the first run suspends an honest site that has answered in the second, and with it every neighbour of every absent site.
 Only more evidence would help. Sites could sign their edges with every upload, at about thirty times the work. That was not built.
 
-**The tests.** `a_spoiler_that_hides_behind_an_absent_neighbour_is_convicted_or_suspended` and `a_spoiler_that_keeps_silent_does_not_return_to_spoil_another_round` in [`inquest/open_bugs.rs`](../testing/dst/tests/inquest/open_bugs.rs). The review also lists a cheat that hides behind an honest wrap in another row. That round is lost anyway, and the case has no test here.
+**Narrow words.** A cheat that spoils only narrow words is not named either, since [their failed check has no inquest](ring-rows-in-the-protocol.md). Release 0.5.0 named it. Each time it costs one upload and no training, and the words then stay wide for up to 16 versions. Nothing wrong is saved.
+
+**The tests.** `a_spoiler_of_narrow_words_alone_is_convicted_or_suspended`, `a_spoiler_that_hides_behind_an_absent_neighbour_is_convicted_or_suspended` and `a_spoiler_that_keeps_silent_does_not_return_to_spoil_another_round` in [`inquest/open_bugs.rs`](../testing/dst/tests/inquest/open_bugs.rs).

@@ -7,7 +7,7 @@ two point additions for each value. That kernel is [near its roofline](proof-spe
 A prototype had shown that a linear lattice hash in front of the Pedersen commitment gains 7 to 11 times. It had one weight,
 held all values in memory, read them five times, used unsafe code for x86 alone, and did not join the existing proof.
 
-[The specification](../spec/ring-rows.md) has what we built. The protocol does not use it yet.
+[The specification](../spec/ring-rows.md) has what we built. [Another entry](ring-rows-in-the-protocol.md) tells how it came into the protocol.
 
 ## The result
 

@@ -9,7 +9,7 @@ use crate::*;
 const SITES: usize = 12;
 
 /// Every site is counted, and neighbours all the others.
-fn steady(quorum: usize) -> Alliance {
+pub fn steady(quorum: usize) -> Alliance {
     let study = format!("invite = {SITES}\nquorum = {quorum}\ncolluders = 1\n{ALL_NEIGHBOURS}");
     let mut alliance = Alliance::with_model(SITES, &study, zeros(120_000));
     alliance.counts_all = true;
@@ -26,7 +26,7 @@ fn inquests(alliance: &Alliance) -> usize {
 }
 
 /// Runs until the next check of narrow words has failed.
-fn until_failed_check(alliance: &mut Alliance) {
+pub fn until_failed_check(alliance: &mut Alliance) {
     let before = failed_checks(alliance);
     alliance.run_until(|it| failed_checks(it) > before);
 }

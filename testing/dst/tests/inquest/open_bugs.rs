@@ -9,6 +9,7 @@ use wardround_secagg::Side;
 use wardround_site::machine::Memory;
 
 use crate::cheats::spoil_with_one_away;
+use crate::narrow_words::{steady, until_failed_check};
 use crate::plot::Trick;
 use crate::*;
 
@@ -125,6 +126,21 @@ fn a_spoiler_that_keeps_silent_does_not_return_to_spoil_another_round() {
     alliance.save(18);
     let lost = alliance.rounds_lost();
     assert!(lost == 1, "known issue: spoiler-unnamed: it has spoiled {lost} rounds");
+}
+
+#[test]
+#[should_panic(expected = "known issue: spoiler-unnamed")]
+fn a_spoiler_of_narrow_words_alone_is_convicted_or_suspended() {
+    let mut alliance = steady(5);
+    let lost = alliance.rounds_lost();
+    alliance.plot = Plot::new([CHEAT], Garbage::Noise, Defence::Bluff);
+    until_failed_check(&mut alliance);
+    alliance.plot.garbage = Garbage::None;
+    alliance.save(1);
+    assert_eq!(alliance.rounds_lost() - lost, 1);
+    assert_clean(&mut alliance);
+    let named = [alliance.convicted(), alliance.suspended()].concat();
+    assert!(named.contains(&CHEAT), "known issue: spoiler-unnamed: only {named:?} are named");
 }
 
 /// Three holders have a threshold of three.
