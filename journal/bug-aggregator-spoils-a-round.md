@@ -4,6 +4,8 @@
 
 **How it shows.** An independent review listed it from reading (K80). An aggregator changes one value of its sum. It is named and barred, but the round is lost. An honest aggregator that has lost its files when a site spoils a round is barred from that study too.
 
+**In narrow words it is not named,** since [their failed check has no row to ask about](ring-rows-in-the-protocol.md). It is barred if it also spoils the wide attempt that follows. One that spoils only narrow words can do so again, as [such a site can](bug-spoiler-unnamed.md).
+
 **The cause.** The replicas can check an aggregator's sum of values only once the masks are off. One that then shows nothing looks like a liar.
 
 **Why checking the sum first is no fix.** A site signs only a hash of its masked words, so a replica can check a row of the sum only by fetching that row of every upload. An aggregator needs to change one row. Replicas that fetch a share of the rows therefore catch it with just that chance: a tenth of the traffic catches one liar in ten.

@@ -27,7 +27,10 @@ def _check_cheats(check: Check) -> None:
             check.require("proofs.false_one_costs_no_round", "saved" in current.times, row)
         else:
             check.require("proofs.false_words_not_saved", "saved" not in current.times, row)
-            check.require("proofs.spoiler_is_named", convictions or _lines(check, "suspended", site), row)
+            # Narrow words that fail their check name nobody. See journal/bug-spoiler-unnamed.md.
+            failed = {"study": row["study"], "round": row["round"], "cause": "failed_check"}
+            if not any(failed.items() <= line.items() for line in check.lines):
+                check.require("proofs.spoiler_is_named", convictions or _lines(check, "suspended", site), row)
     for line in (line for line in check.lines if line["kind"] == "inquest_closed"):
         check.require("proofs.spoiler_is_named", not line.get("node_at_fault"), line["seq"])
 

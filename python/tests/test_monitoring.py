@@ -140,34 +140,34 @@ def test_the_room_that_is_still_needed_counts_a_frozen_base_only_once(alliance):
     assert wait_for(bytes_to_come, "the study") < 100 * 2**18
 
 
-def test_every_node_counts_and_logs_an_inquest(scripted, monkeypatch):
-    """One honest site's spike wraps the sum, and the inquest blames nobody."""
+def test_every_node_logs_a_repeated_round_and_counts_no_inquest(scripted, monkeypatch):
+    """One honest site's spike is too large for the words. Only a cheat or a fault causes an inquest."""
     ports, start_node = {node: free_port() for node in NODES}, scripted.start_node
     monkeypatch.setattr(
         scripted, "start_node", lambda node: start_node(node, f"--monitor 127.0.0.1:{ports[node]}")
     )
-    scripted.node_environment = {"WARDROUND_LOG_FORMAT": "json", "WARDROUND_LOG": "warn"}
+    scripted.node_environment = {"WARDROUND_LOG_FORMAT": "json", "WARDROUND_LOG": "info"}
     scripted.open(SMALL_STEPS + '\nif site == 0 and task.version == 3: new["w"][:8] += 0.9')
     # A node counts only what happens once it has caught up.
     wait_for(lambda: all(fetch(f"http://127.0.0.1:{it}/readyz")[0] == 200 for it in ports.values()), "nodes")
-    # With the default factor the spike is an outlier, and its round is repeated with no inquest.
+    # With the default factor the spike is an outlier, and is clipped.
     scripted.play(4, {"w": np.zeros(120_000, np.float32)}, outlier_factor=45)
-    wait_for(lambda: scripted.audit("inquest_closed"), "the inquest")
     scripted.advance(1)
-    [opened] = scripted.audit("inquest_opened")
+    repeats = scripted.audit("recalibrated")
+    assert "misfit" in [it["cause"] for it in repeats]
 
     def counts_after_the_last_version(node: int) -> dict[str, float] | None:
         counts = samples_in(fetch(f"http://127.0.0.1:{ports[node]}/metrics")[1])
         return counts if counts.get("updates_counted_total test") == 5 * 3 else None
 
-    expected = {"inquests_total test": 1, "inquests_blaming_nodes_total test": 0, "sites_suspended test": 0}
+    expected = {"inquests_total test": 0, "inquests_blaming_nodes_total test": 0, "sites_suspended test": 0}
     for node in NODES:
         counts = wait_for(partial(counts_after_the_last_version, node), "the counts")
         assert {name: counts[name] for name in expected} == expected
         lines = [
-            json.loads(it) for it in scripted.log(f"node-{node}").splitlines() if "opened an inquest" in it
+            json.loads(it) for it in scripted.log(f"node-{node}").splitlines() if "repeating a round" in it
         ]
-        assert [(line["seq"], line["round"]) for line in lines] == [(opened["seq"], opened["round"])]
+        assert [(it["seq"], it["round"]) for it in lines] == [(it["seq"], it["round"]) for it in repeats]
 
 
 def test_the_alerts_and_grafana_ask_only_for_metrics_that_exist(cluster):

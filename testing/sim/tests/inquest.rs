@@ -6,7 +6,7 @@ mod playing;
 
 use std::collections::BTreeSet;
 
-use playing::{pass_and_read, pass_text_and_read, pass_with_audit};
+use playing::{pass_and_read, pass_text_and_read, pass_with_audit, rounds_lost};
 use serde_json::{Value, json};
 
 /// Half of the hospitals have a thousand times the records of the others. The bound is learned in the first round.
@@ -28,7 +28,7 @@ fn a_tenth_beyond_the_bound_is_refused_whatever_the_weight_or_the_clip_norm_and_
             [100_000; 10]
         );
         let (report, record) = pass_text_and_read(&scenario, "record.jsonl");
-        assert_eq!(report["aborted_rounds"], u64::from(clip_norm == "'median'"), "{report:#}");
+        assert_eq!(rounds_lost(&report), u64::from(clip_norm == "'median'"), "{report:#}");
         let cheats = sites(&record, |it| it["fact"] == "forged" && it["flaw"] == "false_proof");
         assert_eq!((cheats.len(), &cheats), (6, &names(&report["convicted"])), "{report:#}");
         let deals = record.iter().filter(|it| it["request"]["kind"] == "deal");
@@ -76,6 +76,21 @@ fn cheats_in_narrow_words_are_convicted_or_suspended_and_a_spike_is_counted_as_i
 }
 
 #[test]
+fn ring_rows_outlast_a_restart_a_leader_and_a_flipped_bit_and_their_spoiler_is_named_in_wide_words() {
+    let (report, audit) = pass_with_audit("ring_rows.toml");
+    let of_kind = |kind: &str| Vec::from_iter(audit.iter().filter(|line| line["kind"] == kind));
+    let lost = of_kind("aborted").into_iter().filter(|line| line["reason"] != "recalibrate");
+    assert_eq!(Vec::from_iter(lost.map(|line| &line["reason"])), ["garbage"], "{report:#}");
+    assert_eq!(
+        (rounds_lost(&report), &report["repeated_rounds"]["failed_check"]),
+        (2, &json!(1)),
+        "{report:#}"
+    );
+    assert_eq!((of_kind("inquest_opened").len(), names(&report["convicted"]).len()), (1, 1), "{report:#}");
+    assert_eq!((&report["suspended"], &report["trainings_repeated"]), (&json!([]), &json!(0)), "{report:#}");
+}
+
+#[test]
 fn garbage_is_traced_to_its_senders_though_the_leader_dies() {
     let (report, audit) = pass_with_audit("inquests.toml");
     assert!(audit.iter().any(|line| line["kind"] == "inquest_opened"));
@@ -89,7 +104,7 @@ fn a_flipped_bit_in_any_sum_is_never_saved_and_blames_no_site() {
     assert_eq!(BTreeSet::from_iter(flipped), ["checked", "held_batch", "new_batch", "unmasked"].into());
     assert_eq!((&report["convicted"], &report["suspended"]), (&json!([]), &json!([])));
     // Only a batch that is wrong before it has a hash cannot be made again.
-    assert!(report["aborted_rounds"].as_u64() <= Some(2), "{report:#}");
+    assert!(rounds_lost(&report) <= 2, "{report:#}");
 }
 
 fn sites(record: &[Value], is_wanted: impl Fn(&Value) -> bool) -> BTreeSet<&str> {

@@ -7,7 +7,7 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
-use playing::{SCENARIOS, pass, pass_and_read, pass_text_and_read, pass_with_audit, play};
+use playing::{SCENARIOS, pass, pass_and_read, pass_text_and_read, pass_with_audit, play, rounds_lost};
 use serde_json::Value;
 
 #[test]
@@ -56,7 +56,7 @@ fn an_aggregator_that_dies_amid_its_uploads_costs_no_round_and_no_accepted_uploa
     let (report, record) = pass_and_read("aggregators.toml", "record.jsonl");
     let mut before_its_death = record.iter().take_while(|entry| entry["fact"] != "fault");
     assert!(before_its_death.any(|entry| entry["request"]["kind"] == "upload" && entry["node"] == 4));
-    assert_eq!(report["aborted_rounds"], 0);
+    assert_eq!(rounds_lost(&report), 0);
     assert!(
         [0, 1].iter().all(|&fault| report["faults"][fault]["accepted_uploads_resent"] == 0),
         "{report:#}"
@@ -66,15 +66,21 @@ fn an_aggregator_that_dies_amid_its_uploads_costs_no_round_and_no_accepted_uploa
 #[test]
 fn an_aggregator_whose_sum_is_false_is_named_and_no_site_is_asked() {
     let scenario = fs::read_to_string(Path::new(SCENARIOS).join("aggregators.toml")).unwrap().replace(
-        r#"at = "uploads:2", target = "aggregator", action = "kill", duration_s = 1"#,
-        r#"at = "invited", target = "aggregator", action = "flip_a_bit", sum = "new_batch""#,
+        r#"round = 1, at = "uploads:2", target = "aggregator", action = "kill", duration_s = 1"#,
+        r#"rounds = [1, 1], at = "invited", target = "aggregator", action = "flip_a_bit", sum = "new_batch""#,
     );
     let (report, audit) = pass_text_and_read(&scenario, "audit/node-3.jsonl");
     let lines = |kind: &str| Vec::from_iter(audit.iter().filter(|line| line["kind"] == kind));
     let [barred] = lines("aggregator_barred")[..] else { panic!("{report:#}") };
     assert!(barred["false_sum"] == true && barred["node"] == 4, "{barred}");
     assert!(lines("inquest_opened").is_empty() && lines("voided").is_empty());
-    assert!(lines("aborted").iter().map(|line| &line["round"]).eq([&barred["round"]]));
+    // The narrow words before it have failed a check that names nobody.
+    assert_eq!(lines("aborted").iter().filter(|line| line["round"] == barred["round"]).count(), 1);
+    assert_eq!(
+        (rounds_lost(&report), &report["repeated_rounds"]["failed_check"]),
+        (2, &1.into()),
+        "{report:#}"
+    );
 }
 
 /// Each site picks another node, and the aggregator takes no upload that is so short.
@@ -264,7 +270,7 @@ fn real_training_learns_as_much_as_a_plain_replay() {
 
 #[test]
 fn the_leader_takes_over_the_ranges_of_nodes_that_fail_while_stripping_masks() {
-    assert_eq!(pass("shared_unmasking.toml")["aborted_rounds"], 0);
+    assert_eq!(rounds_lost(&pass("shared_unmasking.toml")), 0);
 }
 
 #[test]

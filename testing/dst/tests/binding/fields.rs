@@ -73,8 +73,10 @@ impl Survey {
                     self.seen.extend(other.as_str().map(|variant| format!("{field}.{variant}")));
                 }
             }
-            // A statement with another number of classes, and as many limits as before, cannot even be read.
-            let is_fixed = field.ends_with(".statement[].classes");
+            // A statement with another number of classes, and as many limits as before, cannot even be read. Nor can one
+            // with ring rows in 64-bit words.
+            let is_fixed =
+                [".statement[].classes", ".statement[].ring_runs"].iter().any(|it| field.ends_with(it));
             assert!(
                 !is_plain || is_fixed || !messages.is_empty(),
                 "teach `others_than` to change {field}, which is {value}"

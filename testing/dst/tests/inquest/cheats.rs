@@ -39,14 +39,14 @@ fn words_that_differ_from_their_commitments_cost_one_round_and_convict_their_sen
     }
 }
 
-/// Round 1 has no bound on outliers and no plan. The larger model's words can wrap there.
+/// Round 1 has no bound on outliers and no plan. The larger model first sends samples, then narrow words, and then wide ones.
 #[test]
 fn one_corrupted_word_in_the_first_round_is_never_saved() {
-    for values in [100, 120_000] {
+    for (values, lost) in [(100, 1), (120_000, 3)] {
         let mut alliance = Alliance::with_model(20, "invite = 20\nquorum = 17", zeros(values));
         alliance.plot = Plot::new([CHEAT], Garbage::OneStep, Defence::Bluff);
         alliance.save(1);
-        assert_eq!((alliance.rounds_lost(), alliance.convicted()), (1, vec![CHEAT]), "{values} values");
+        assert_eq!((alliance.rounds_lost(), alliance.convicted()), (lost, vec![CHEAT]), "{values} values");
         assert_clean(&mut alliance);
     }
 }
@@ -56,21 +56,6 @@ fn a_false_size_report_is_blamed_before_any_update_is_opened() {
     let mut alliance = small([CHEAT], Garbage::OtherReport, Defence::Bluff);
     alliance.run_until(|alliance| !alliance.convicted().is_empty());
     assert_eq!(alliance.count(|event| matches!(event, Event::Opened { round: 2, .. })), 0);
-}
-
-#[test]
-fn a_site_that_spoils_one_sum_of_narrow_words_is_convicted_or_suspended() {
-    let mut alliance = Alliance::with_model(12, "invite = 12\nquorum = 5\ncolluders = 1", zeros(120_000));
-    alliance.save(3);
-    let before = alliance.rounds_lost();
-    alliance.plot = Plot::new([CHEAT], Garbage::Noise, Defence::Bluff);
-    alliance.run_until(|alliance| alliance.rounds_lost() > before);
-    alliance.plot.garbage = Garbage::None;
-    alliance.save(2);
-    assert_eq!(alliance.rounds_lost() - before, 1);
-    assert_clean(&mut alliance);
-    let named = [alliance.convicted(), alliance.suspended()].concat();
-    assert_eq!(named, [CHEAT]);
 }
 
 #[test]

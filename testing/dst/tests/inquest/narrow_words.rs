@@ -2,6 +2,7 @@
 
 use wardround_fixtures::zeros;
 use wardround_plan::RepeatCause;
+use wardround_proofs::Layout;
 use wardround_protocol::Standing;
 
 use crate::*;
@@ -79,6 +80,29 @@ fn a_spoiler_is_convicted_or_suspended_after_two_lost_rounds_whatever_it_pleads(
             assert_eq!((alliance.rounds_lost() - lost, failed_checks(&alliance)), (2, 1));
             assert_eq!((alliance.convicted(), alliance.suspended()), named);
         }
+        assert_clean(&mut alliance);
+    }
+}
+
+/// With ring rows even a false size report has no inquest, until the words are wide.
+#[test]
+fn a_spoiler_of_ring_rows_is_convicted_after_two_lost_rounds_and_a_false_proof_at_once() {
+    for (garbage, lost) in [(Garbage::OneStep, 2), (Garbage::OtherReport, 2), (Garbage::FalseProof, 0)] {
+        let model = zeros(Layout::LEAST_RING_VALUES as usize);
+        let mut alliance = Alliance::with_model(5, "invite = 5\nquorum = 4\ncolluders = 1", model);
+        alliance.run_until(|it| {
+            let format = it.ledger.round().and_then(|round| round.format(it.model.layout()));
+            format.is_some_and(|format| format.layout().has_ring_rows())
+        });
+        let before = alliance.rounds_lost();
+        alliance.plot = Plot::new([CHEAT], garbage, Defence::Bluff);
+        alliance.save(1);
+        assert_eq!(
+            (alliance.rounds_lost() - before, alliance.convicted()),
+            (lost, vec![CHEAT]),
+            "{garbage:?}"
+        );
+        assert_eq!(failed_checks(&alliance), lost / 2);
         assert_clean(&mut alliance);
     }
 }

@@ -37,6 +37,11 @@ pub fn pass_text_and_read(scenario: &str, file: &str) -> (Value, Vec<Value>) {
     pass_and_read(path.path().to_str().unwrap(), file)
 }
 
+/// The aborted rounds, without those that were planned to send only samples.
+pub fn rounds_lost(report: &Value) -> u64 {
+    report["aborted_rounds"].as_u64().unwrap() - report["repeated_rounds"]["no_levels"].as_u64().unwrap_or(0)
+}
+
 /// One at a time, since each is dozens of processes.
 pub fn play(scenario: &Path, options: &[&Path]) -> (Output, Value) {
     static TURN: Mutex<()> = Mutex::new(());

@@ -1,4 +1,4 @@
-"""A site that reboots between its upload and an honest wrap is counted in the next version."""
+"""A site that reboots between its upload and a sum that is too large for its words is not suspended."""
 
 import numpy as np
 import pytest
@@ -15,9 +15,9 @@ if site == 0 and task.version == 3:
 
 
 @pytest.mark.parametrize(("sites", "quorum"), [(3, 3), (5, 3), (12, 6)])
-def test_a_site_that_reboots_before_an_honest_wrap_does_not_sit_out(scripted, sites, quorum):
+def test_a_site_that_reboots_before_an_honest_misfit_does_not_sit_out(scripted, sites, quorum):
     scripted.open(SMALL_STEPS + ONE_SITE_SPIKES, samples=[100 - 7 * site for site in range(sites)])
-    # With the default factor the spike is an outlier, and its round is repeated with no inquest.
+    # With the default factor the spike is an outlier, and is clipped.
     terms = {"quorum": quorum, "expected_training_s": 600, "outlier_factor": 45}
     scripted.play(3, {"w": np.zeros(120_000, np.float32)}, **terms)
     before = len(scripted.audit("accepted"))
@@ -26,8 +26,9 @@ def test_a_site_that_reboots_before_an_honest_wrap_does_not_sit_out(scripted, si
     scripted.end("s1")
     scripted.start_agents("s1")
     scripted.write("notes/go", "")
-    wait_for(lambda: scripted.status()["version"] == 4 and scripted.audit("inquest_closed"), "the inquest")
-    assert [line["site"] for line in scripted.audit("excused")] == ["s1"]
+    wait_for(lambda: scripted.status()["version"] == 4, "the version")
+    assert "misfit" in [line["cause"] for line in scripted.audit("recalibrated")]
+    assert not scripted.audit("inquest_opened") and not scripted.audit("suspended")
     scripted.advance(1)
     assert error(scripted.step(5), scripted.mean_update(5)) < 1e-3
     scripted.write("audit.jsonl", scripted.attempt("audit export --kit operator", check=True).stdout)
