@@ -2102,3 +2102,23 @@ The count of revisions and the planted bug `no-resend` already have a second rea
 ## A study whose shares are in files
 
 `a_node_that_cannot_write_shares_stops_as_for_any_other_failed_write` invites one site more than a small round may have, so that its shares go to files. That limit rose from 60 to 100, so it now invites 101 and not 61. With 61 no node wrote a share, and the test failed. Its checks are the same. A second reader found it as strict.
+
+## Ring rows, and the end of wrap repair
+
+[The change](ring-rows-in-the-protocol.md) removed the repair of wraps and the inquest into narrow words. These rows await a second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| `a_site_that_spoils_one_sum_of_narrow_words_is_convicted_or_suspended` | **Weaker.** It is now the expected failure `a_spoiler_of_narrow_words_alone_is_convicted_or_suspended`, which still demands one lost round and a clean model. | Such a cheat is [no longer named](bug-spoiler-unnamed.md). |
+| `garbage_in_narrow_words_costs_one_round_…`, the three tests of spoilers in `inquest/wraps.rs`, and the larger model of `one_corrupted_word_in_the_first_round_…` | **Weaker by one round.** `a_spoiler_is_convicted_or_suspended_after_two_lost_rounds_whatever_it_pleads` demands exactly two, and exactly who is named, for four defences. The larger model also counts its attempt with samples. | The inquest follows the wide attempt. |
+| `an_aggregator_whose_sum_is_false_is_named_and_no_site_is_asked` | **Weaker by one round.** The bit flips in every attempt at the version. | The same |
+| The other tests in `inquest/wraps.rs`, the expected failure `reboot-before-a-wrap`, and `test_reboot_before_a_wrap.py` | `inquest/narrow_words.rs` and `test_reboot_before_a_misfit.py` demand no inquest, no suspension and no further training. | Stricter. Pardons and lighter debts are gone. |
+| In `proofs`: `rare_wraps_are_repaired_…`, `many_wraps_…` and four tests of answers about narrow rows | No sum that wrapped is saved. No site answers about a narrow row, whether or not its values fit, and nothing that it signs about one convicts it. | The mechanisms are gone. |
+| The tests of `ring-rows` | They moved to `proofs/src/ring/tests`. Those of totals, batches, noise and decoding moved to `proofs/src/tests/ring_rows.rs`, which uses the public types. The checks on bands that a caller commits went with that call. | The crates are one. The vectors are unchanged. |
+| The verifier's two tests of inquests into wraps, and the ledger's two | Such an inquest is a flaw, and no site is excused without sitting out. | Stricter |
+| `a_false_question_about_a_narrow_row_is_refused_…` | It expects the refusal `NarrowWords`. | The row is refused before the masks are compared. |
+| `test_every_node_counts_and_logs_an_inquest` | It checks the lines of repeated rounds, and that no inquest is counted. `floods/flips.rs` checks the three counts of an inquest. **No test reads the log line of an inquest now.** | Honest sites can no longer cause one. |
+| The simulator's tests of large models that count aborted rounds | They leave out attempts that were planned to send only samples. | Those lose nothing. |
+| The simulator's events that happen once from `mid_upload` on, and forged uploads | They wait for the first attempt with words. A `spike` in narrow words is at most `max_abs_update`. | They would otherwise hit an upload of a few kilobytes. |
+| `proofs.spoiler_is_named` in `bench/promises` | **Weaker.** It passes over a round that ended as `failed_check`. | As in the first row |
+| `every_field_of_the_site_events_is_refused_…` | It does not change `ring_runs`. | A statement with ring rows in 64-bit words cannot be read. |
