@@ -1,6 +1,6 @@
 # The next encoding: turned pieces and exact samples
 
-[The specification](../spec/turning.md) has the rules, and [the `turning` crate](../crates/core/turning) the code. The protocol does not use it yet. Nobody but its author has attacked it.
+[The specification](../spec/turning.md) has the rules, and [`encoding/src/turning`](../crates/core/encoding/src/turning) the code. It was first a crate of its own, of which the sections up to "Speed" tell. [The last one](#in-the-protocol) is about its way into the protocol.
 
 ## The problem
 

@@ -16,7 +16,7 @@ pub enum SumPlace {
     HeldBatch,
     /// It is a range of unmasked rows, which are about to be checked.
     Unmasked,
-    /// It is the unmasked rows that the leader keeps, which end with the move marks and the metrics.
+    /// It is the unmasked rows that the leader keeps, which end with the samples and the metrics.
     LastRows,
     /// It is a range of checked rows, on its way to the decoder.
     Range,

@@ -139,7 +139,7 @@ impl Intake {
         checking.await.map_err(|error| SumError::Write(wardround_chunks::Error::Source(error)))
     }
 
-    /// Checks the move marks and the metrics of a new batch, whose bytes `read` gives. No commitment covers those rows, so
+    /// Checks the samples and the metrics of a new batch, whose bytes `read` gives. No commitment covers those rows, so
     /// only adding its `parts` a second time can show a flipped bit. It blocks.
     fn check_new_batch(
         &self,
