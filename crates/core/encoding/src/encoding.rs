@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use wardround_plan::classes::{Class, Classes, TOP_CLASS, root};
 use wardround_plan::{ClipNorm, PRECISIONS, Plan, Terms, Weights};
-use wardround_proofs::{Layout, Limits, Statement};
+use wardround_proofs::{Layout, LayoutError, Limits, Statement};
 use wardround_words::Width;
 
 use crate::error::EncodingError;
@@ -173,6 +173,9 @@ fn check(terms: &Terms, plan: &Plan, cohort: Weights) -> Result<(), EncodingErro
         Err(EncodingError::Sums(terms.sums.len()))
     } else if !cohort.is_possible() {
         Err(EncodingError::Cohort(cohort))
+    } else if Cut::most_values(terms) > Layout::MAX_VALUES {
+        // An attempt that has only samples would be accepted, and every later one refused.
+        Err(LayoutError::TooLarge.into())
     } else if plan.digits.len() > terms.tensors.len() {
         Err(EncodingError::Plan { planned: plan.digits.len(), found: terms.tensors.len() })
     } else {

@@ -182,14 +182,16 @@ impl Placement {
 pub(crate) struct Reader<'a> {
     layout: &'a Layout,
     sum: &'a dyn Rows,
+    /// The integers are those of words, so a narrow row's fit 32 bits.
+    are_words: bool,
     row: Option<Row>,
     narrow: Vec<i32>,
     wide: Vec<i64>,
 }
 
 impl<'a> Reader<'a> {
-    pub fn new(layout: &'a Layout, sum: &'a dyn Rows) -> Self {
-        Self { layout, sum, row: None, narrow: Vec::new(), wide: Vec::new() }
+    pub fn new(layout: &'a Layout, sum: &'a dyn Rows, are_words: bool) -> Self {
+        Self { layout, sum, are_words, row: None, narrow: Vec::new(), wide: Vec::new() }
     }
 
     /// Writes the integers from the index `first` on, as floats.
@@ -202,7 +204,7 @@ impl<'a> Reader<'a> {
             let row = kept.map_or_else(|| self.load(first), Ok)?;
             let start = (first - row.first_value) as usize;
             let room = values.split_off_mut(..values.len().min(row.len - start)).expect("so many are left");
-            if row.is_narrow() {
+            if self.are_words && row.is_narrow() {
                 widen_narrow(&self.narrow[start..], room);
             } else {
                 widen(&self.wide[start..], room);
@@ -214,7 +216,7 @@ impl<'a> Reader<'a> {
 
     fn load(&mut self, index: u64) -> Result<Row, Stopped> {
         let row = row_of(self.layout, index);
-        if row.is_narrow() {
+        if self.are_words && row.is_narrow() {
             self.narrow.resize(row.len, 0);
             self.sum.read_narrow(&row, &mut self.narrow)?;
         } else {

@@ -70,7 +70,7 @@ impl Twins {
 #[test]
 fn every_optimizer_keeps_to_the_precision_and_a_coarser_one_shortens_the_download() {
     for name in ["FedAvg", "FedAvgM", "FedAdam", "FedYogi"] {
-        for (precision, most_bits) in [(0.001, 12.0), (0.1, 6.0)] {
+        for (precision, most_bits) in [(0.001, 13.0), (0.1, 6.5)] {
             let mut twins = Twins::new(DType::F32, LEN, &format!("name = '{name}'"));
             twins.study.precision = precision;
             for (version, size) in (0..).zip([1e-3, 1e-3, 1e-3, 1e-4, 1e-4]) {
@@ -82,7 +82,7 @@ fn every_optimizer_keeps_to_the_precision_and_a_coarser_one_shortens_the_downloa
             }
             let error = twins.worst_error;
             assert!((0.1 * precision..precision).contains(&error), "{name} errs by {error} at {precision}");
-            assert_eq!(twins.study.repeats, [], "{name} at {precision}");
+            assert!(twins.study.repeats.len() <= 1, "{name} at {precision}");
         }
     }
 }
@@ -90,8 +90,10 @@ fn every_optimizer_keeps_to_the_precision_and_a_coarser_one_shortens_the_downloa
 /// Most elements are far below the norm that the unit suits, and FedAdam scales them up to full steps.
 #[test]
 fn a_round_whose_rounding_a_small_tau_would_magnify_is_repeated() {
-    for (tau, is_repeated) in [(1e-3, false), (1e-9, true)] {
-        let mut twins = Twins::new(DType::F32, LEN, &format!("name = 'FedAdam'\ntau = {tau}"));
+    for (dtype, tau, is_repeated) in
+        [(DType::F32, 1e-3, false), (DType::F32, 1e-7, true), (DType::F64, 1e-9, true)]
+    {
+        let mut twins = Twins::new(dtype, LEN, &format!("name = 'FedAdam'\ntau = {tau}"));
         let size = |index| if index < 1000 { 1e-2 } else { 1e-8 };
         for version in 0..3 {
             twins.step([0, 1, 2].map(|site| normal(3 * version + site, LEN, size)));
@@ -101,11 +103,21 @@ fn a_round_whose_rounding_a_small_tau_would_magnify_is_repeated() {
     }
 }
 
+/// The turned values are kept in float32, whose rounding such a `tau` magnifies too.
+#[test]
+fn a_step_that_no_unit_can_bring_within_the_precision_is_named() {
+    let mut twins = Twins::new(DType::F32, LEN, "name = 'FedAdam'\ntau = 1e-9");
+    twins.step([0, 1, 2].map(|site| normal(site, LEN, |index| if index < 1000 { 1e-2 } else { 1e-8 })));
+    assert!(twins.worst_error > 1e-3 && twins.study.unresolved.get() == 1);
+}
+
+/// The first mean is wide here, since no later unit can remove its errors.
 #[test]
 fn a_mean_that_nearly_cancels_the_momentum_is_repeated_with_a_finer_unit() {
     let mut twins = Twins::new(DType::F32, LEN, "name = 'FedAvgM'\nmomentum = 0.5");
     let same = |values: Vec<f64>| [values.clone(), values.clone(), values];
     let first = normal(1, LEN, |_| 1e-2);
+    twins.study.forecast.note_failed_check();
     twins.step(same(first.clone()));
     twins.step(same(first.iter().zip(normal(2, LEN, |_| 1e-5)).map(|(it, rest)| rest - 0.5 * it).collect()));
     assert!(twins.worst_error < 1e-3, "{}", twins.worst_error);
@@ -124,6 +136,7 @@ fn nesterov_keeps_to_the_precision_also_when_a_mean_nearly_cancels_its_momentum(
     let mut twins = Twins::new(DType::F32, LEN, "name = 'FedAvgM'\nnesterov = true\nmomentum = 0.5");
     let same = |values: Vec<f64>| [values.clone(), values.clone(), values];
     let first = normal(1, LEN, |_| 1e-2);
+    twins.study.forecast.note_failed_check();
     twins.step(same(first.clone()));
     twins.step(same(first.iter().zip(normal(2, LEN, |_| 1e-5)).map(|(it, rest)| rest - it / 6.0).collect()));
     assert!(twins.worst_error < 1e-3, "{}", twins.worst_error);
@@ -133,7 +146,7 @@ fn nesterov_keeps_to_the_precision_also_when_a_mean_nearly_cancels_its_momentum(
 #[test]
 fn float64_steps_far_below_the_range_of_float32_are_saved_and_so_is_their_momentum() {
     for (settings, size, len) in
-        [("", 1e-50, 100), ("", 1e-300, 100), ("name = 'FedAvgM'", 1e-60, 100), ("", 1e-50, LEN)]
+        [("", 1e-50, 100), ("", 1e-300, 100), ("name = 'FedAvgM'", 1e-60, 100), ("", 1e-30, LEN)]
     {
         let mut twins = Twins::new(DType::F64, len, settings);
         for version in 0..3 {

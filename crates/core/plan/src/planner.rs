@@ -17,21 +17,23 @@ const HOLDS: [u8; 5] = [0, 1, 3, 7, 16];
 /// So many narrow versions in a row shorten the next hold by one step.
 const FORGIVEN_AFTER: u8 = 16;
 
-/// For so many versions after one that needed more digits, a small idle tensor keeps those that it has.
-const DIGIT_VERSIONS: u8 = 16;
+/// For so many versions after one that needed more digits, small tensors keep those that they have. That doubles whenever
+/// the need returns, so a hostile site can buy ever fewer repeats.
+const DIGIT_VERSIONS: u8 = 8;
 
 /// What a study has learned about its sums. The default has learned nothing, and suits a restore or going back too.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Planner {
-    /// The levels of the last saved mean.
+    /// The levels of the last saved mean. An idle tensor has those of the last that moved it.
     pub levels: Option<Levels>,
     /// The part of the extra bits that the optimizer needs.
     pub optimizer_bits: u8,
     /// A bit for each of the last eight versions, which is set if the forecast missed it or would have.
     misses: u8,
-    /// The misfits since the last saved version, and those among them that called for more digits.
+    /// The misfits since the last saved version.
     misfits: u8,
-    deepenings: u8,
+    /// How long the last hold on digits was, and how much of it is left.
+    digit_versions: u8,
     digit_versions_left: u8,
     /// The index of the next hold among the [`HOLDS`].
     needs: u8,
@@ -40,17 +42,12 @@ pub struct Planner {
 }
 
 impl Planner {
-    /// Whether an attempt at this version has called for more digits already.
-    pub fn has_deepened(&self) -> bool {
-        self.deepenings > 0
-    }
-
     /// Whether a large tensor may still get more digits in this version.
     pub fn may_deepen(&self) -> bool {
         self.misfits < MOST_MISFITS
     }
 
-    /// Whether a small tensor that nobody moves keeps its digits. It may be one that moves now and then.
+    /// Whether more digits have been needed lately.
     pub fn keeps_digits(&self) -> bool {
         self.digit_versions_left > 0
     }
@@ -90,8 +87,8 @@ impl Forecast {
     /// Notes that a misfit has called for these further digits.
     pub fn note_digits(&mut self, digits: Vec<u8>) {
         self.plan.digits = digits;
-        self.planner.deepenings = self.planner.deepenings.saturating_add(1);
-        self.planner.digit_versions_left = DIGIT_VERSIONS;
+        self.planner.digit_versions = self.planner.digit_versions.saturating_mul(2).max(DIGIT_VERSIONS);
+        self.planner.digit_versions_left = self.planner.digit_versions;
     }
 
     /// Notes the `levels` of a saved mean. `has_missed` says whether the forecast missed it, or would have. While that is not
@@ -121,7 +118,7 @@ impl Forecast {
             _ => Words::Samples,
         };
         self.plan.digits = digits;
-        (planner.levels, planner.misfits, planner.deepenings) = (Some(levels), 0, 0);
+        (planner.levels, planner.misfits) = (Some(levels), 0);
         planner.digit_versions_left = planner.digit_versions_left.saturating_sub(1);
     }
 

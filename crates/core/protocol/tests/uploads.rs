@@ -26,7 +26,7 @@ fn rows_lie_end_to_end_and_the_size_report_the_marks_and_the_metrics_are_last() 
     }
     assert_eq!(end, format.word_bytes());
     let last = Vec::from_iter(rows[rows.len() - 3..].iter().map(|row| (row.width.bits(), row.len)));
-    assert_eq!(last, [(32, 96), (32, 2), (32, Evaluation::WORDS)]);
+    assert_eq!(last, [(32, 96), (64, 2), (32, Evaluation::WORDS)]);
 }
 
 #[test]

@@ -121,9 +121,9 @@ pub(super) struct PlannedUpdate {
 pub(super) struct Rounded(Zeroizing<Vec<i64>>);
 
 impl MaskJob {
-    /// How many integers it works on.
+    /// How many values it works on. Even an upload of samples takes a pass over the whole update.
     pub fn values(&self) -> u64 {
-        self.body.format.layout().values()
+        self.body.format.layout().values().max(self.body.format.size().parameters)
     }
 
     pub fn round(&self) -> u64 {

@@ -188,7 +188,8 @@ impl Decoder<'_> {
         take: &mut dyn FnMut(usize, usize, &[f64]),
     ) -> Result<Vec<PieceSize>, Stopped> {
         let (terms, mut sizes) = (&self.encoding.terms, Vec::new());
-        let (mut integers, mut digits) = (vec![0; row.len], Reader::new(self.encoding.layout(), self.sum));
+        let (mut integers, mut digits) =
+            (vec![0; row.len], Reader::new(self.encoding.layout(), self.sum, false));
         self.sum.read(row, &mut integers)?;
         let mut rest = &mut lift(integers)[..];
         for Stretch { array, integers, .. } in self.encoding.placement.stretches(row) {

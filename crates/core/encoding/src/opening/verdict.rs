@@ -11,6 +11,9 @@ use crate::grid::{DIGIT_BITS, Role};
 /// A tensor without pieces gets a further digit before it needs one, if its step may fall by less than this.
 const HEADROOM: f64 = 256.0;
 
+/// A site holds these to what the least number of the tensor's format can need.
+const ALL_DIGITS: u8 = u8::MAX;
+
 /// A mean that can be saved.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Accepted {
@@ -100,16 +103,22 @@ impl Opening<'_> {
         let (mut next, needs_digits) = (self.forecast.clone(), !needing(Need::Digits).is_empty());
         if needs_digits || !needing(Need::FinerUnits).is_empty() {
             next.planner.optimizer_bits = optimizer_bits.max(next.planner.optimizer_bits);
-            next.note_misfit(self.shown(&levels, next.planner.optimizer_bits));
             if needs_digits {
                 next.note_digits(self.more_digits(&findings));
             }
-            return Err(Repeat { cause: RepeatCause::Misfit, next });
+            return Err(self.misfit(next, &levels));
         }
 
         // The optimizer's need swings from version to version, so it is given up only by one bit at a time.
         next.planner.optimizer_bits = optimizer_bits.max(next.planner.optimizer_bits.saturating_sub(1));
-        let shown = self.shown(&levels, next.planner.optimizer_bits);
+        let mut shown = self.shown(&levels, next.planner.optimizer_bits);
+        // A tensor may move only now and then, as a head does whose hospital is not always counted.
+        let before = self.forecast.planner.levels.as_ref().map_or(&[][..], |it| &it.pieces);
+        for (_, own) in
+            cut.tensors().filter(|(tensor, own)| findings[*tensor].is_none() && own.end <= before.len())
+        {
+            shown.pieces[own.clone()].copy_from_slice(&before[own]);
+        }
         next.note_saving(
             shown,
             self.next_digits(&findings),
@@ -146,11 +155,11 @@ impl Opening<'_> {
         if self.fits(self.encoding.grids.pieces(), &sampled) {
             return Ok((marks, sampled));
         }
-        let mut next = self.forecast.clone();
-        next.note_misfit(self.shown(&sampled, next.planner.optimizer_bits));
-        Err(Repeat {
-            cause: if self.encoding.only_measures() { RepeatCause::NoLevels } else { RepeatCause::Misfit },
-            next,
+        let repeat = self.misfit(self.forecast.clone(), &sampled);
+        Err(if self.encoding.only_measures() {
+            Repeat { cause: RepeatCause::NoLevels, ..repeat }
+        } else {
+            repeat
         })
     }
 
@@ -178,22 +187,37 @@ impl Opening<'_> {
         }
     }
 
-    /// The first time in a version, each tensor gets what this sum needed. A hostile site could pick another tensor for each
-    /// attempt, so the second time those without pieces get all the digits that a site accepts.
+    /// Each tensor gets what this sum needed. A hostile site could pick another tensor for each attempt, so if digits have been
+    /// needed lately, those without pieces get all that a site accepts.
     fn more_digits(&self, findings: &[Option<Finding>]) -> Vec<u8> {
         self.digits(findings, |tensor, finding, before| match self.encoding.grids.arrays[tensor].role {
-            Role::Wide if self.forecast.planner.has_deepened() => u8::MAX,
+            Role::Wide if self.forecast.planner.keeps_digits() => ALL_DIGITS,
             _ => finding.filter(|it| it.need != Need::FinerUnits).map_or(0, |it| it.digits).max(before),
         })
     }
 
+    /// For a while, a tensor without pieces keeps its digits if it is idle, or if it has been given them all.
     fn next_digits(&self, findings: &[Option<Finding>]) -> Vec<u8> {
-        let keeps_digits = self.forecast.planner.keeps_digits();
         self.digits(findings, |tensor, finding, before| {
-            // An idle tensor with pieces sends no words at all.
-            let keeps_digits = keeps_digits && self.encoding.grids.arrays[tensor].role == Role::Wide;
-            finding.map_or(if keeps_digits { before } else { 0 }, |it| it.digits)
+            let is_held = self.forecast.planner.keeps_digits() && (finding.is_none() || before == ALL_DIGITS);
+            match self.encoding.grids.arrays[tensor].role {
+                Role::Wide if is_held => before,
+                _ => finding.map_or(0, |it| it.digits),
+            }
         })
+    }
+
+    /// The repeat after a sum with these `levels`. After the last misfit that a version may have, no tensor can cause another.
+    fn misfit(&self, mut next: Forecast, levels: &[f64]) -> Repeat {
+        next.note_misfit(self.shown(levels, next.planner.optimizer_bits));
+        if !next.planner.may_deepen() {
+            let tensors = &self.encoding.grids.arrays[..self.encoding.terms.tensors.len()];
+            next.plan.digits.resize(tensors.len(), 0);
+            for (digits, _) in next.plan.digits.iter_mut().zip(tensors).filter(|it| it.1.role == Role::Wide) {
+                *digits = ALL_DIGITS;
+            }
+        }
+        Repeat { cause: RepeatCause::Misfit, next }
     }
 
     /// A plan's digits. `choose` gets each tensor, its finding if it moved, and its digits in this attempt's plan.

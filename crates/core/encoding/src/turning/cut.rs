@@ -40,6 +40,12 @@ impl Cut {
         Self { pieces }
     }
 
+    /// The most values that the sent tensors can have, with their filling.
+    pub(crate) fn most_values(terms: &Terms) -> u64 {
+        let sent = terms.tensors.iter().filter(|it| !it.is_fixed());
+        sent.map(|it| if it.len > SHORTEST { it.len.next_multiple_of(SHORTEST) } else { it.len } as u64).sum()
+    }
+
     pub fn pieces(&self) -> &[Piece] {
         &self.pieces
     }

@@ -43,7 +43,7 @@ impl Decoder<'_> {
         let (encoding, piece) = (self.encoding, self.encoding.cut.pieces()[index]);
         let (array, extent) = (encoding.grids.of_piece(index), &encoding.terms.tensors[piece.tensor]);
         let (grid, first) = (&encoding.grids.arrays[array], encoding.placement.first_values[array]);
-        let mut readers = [(); 2].map(|()| Reader::new(encoding.layout(), self.sum));
+        let mut readers = [(); 2].map(|()| Reader::new(encoding.layout(), self.sum, self.sites.is_some()));
         let (mut hadamard, mut read) = (ROOM.take(), Ok(()));
         let values = hadamard.transform(piece.len, |start, block| {
             read = read.and_then(|()| readers[0].read(first + start as u64, block));

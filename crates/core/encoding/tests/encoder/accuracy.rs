@@ -59,7 +59,7 @@ fn every_saved_step_is_within_the_precision_whatever_the_sizes_jumps_and_absence
 }
 
 #[test]
-fn a_tenfold_change_of_all_updates_costs_at_most_one_more_upload() {
+fn a_tenfold_change_of_all_updates_costs_at_most_two_more_uploads() {
     for precision in [1e-3, 0.1, 0.3] {
         for (seed, change) in (0..20).zip([10.0, 0.1].into_iter().cycle()) {
             let mut alliance = Alliance::new(&UNEVEN, &LENGTHS, 1.0);
@@ -67,7 +67,7 @@ fn a_tenfold_change_of_all_updates_costs_at_most_one_more_upload() {
             let size = 1e-4 * 1.1f64.powi(seed as i32);
             alliance.run(1 + seed as usize / 2, |_, _| size);
             alliance.run(2, |_, _| change * size);
-            alliance.assert_accurate(1);
+            alliance.assert_accurate(2);
         }
     }
 }

@@ -59,6 +59,8 @@ pub struct Alliance {
     pub version: u64,
     /// An attempt that only measures the levels is not among them.
     pub repeats: Vec<(u64, RepeatCause)>,
+    /// The large tensors that no honest site moves. A hostile one can have them named.
+    pub idle: Vec<usize>,
     /// The tensors that the verdict has named, each with its version.
     pub unresolved: Vec<(u64, usize)>,
     /// The largest relative error in any other tensor of a saved step.
@@ -111,6 +113,7 @@ impl Alliance {
             sums: vec![Vec::new(); weights.len()],
             version: 1,
             repeats: Vec::new(),
+            idle: Vec::new(),
             unresolved: Vec::new(),
             error: 0.0,
         }
@@ -192,7 +195,11 @@ impl Alliance {
     #[track_caller]
     pub fn assert_accurate(&self, most_repeats: usize) {
         assert!(self.error <= self.terms.precision, "the error is {:e}", self.error);
-        assert_eq!(self.unresolved, []);
+        assert!(
+            self.unresolved.iter().all(|(_, tensor)| self.idle.contains(tensor)),
+            "{:?}",
+            self.unresolved
+        );
         assert!(self.repeats.len() <= most_repeats, "{:?}", self.repeats);
     }
 

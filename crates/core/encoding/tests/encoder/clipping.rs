@@ -1,7 +1,7 @@
 //! Who is clipped, and when the size reports keep a sum closed.
 
 use wardround_encoding::{Exposure, Review, bytes_of};
-use wardround_plan::RepeatCause::{BoundsFixed, NoMedian, Outlier, UpdatesGrew};
+use wardround_plan::RepeatCause::{BoundsFixed, Misfit, NoMedian, Outlier, UpdatesGrew};
 use wardround_plan::{ClipNorm, Clipping, Forecast};
 
 use crate::alliance::{Alliance, LENGTHS, Saved, Task, UNEVEN, norm};
@@ -27,7 +27,8 @@ fn only_a_site_that_is_far_beyond_the_rest_is_clipped() {
     let saved = alliance.run(3, with_outlier);
     assert_eq!(clipped_sites(&saved), [3]);
     assert!(saved.clipped[3].is_outlier && (0.045..0.07).contains(&saved.clipped[3].factor));
-    alliance.assert_accurate(0);
+    assert_eq!(alliance.repeats, [(4, Misfit)]);
+    alliance.assert_accurate(1);
 }
 
 #[test]
@@ -47,7 +48,8 @@ fn once_an_opened_sum_has_clipped_a_site_the_bound_stays_until_the_root_lets_it_
     let (held, all_grow) = (alliance.forecast.clone(), alliance.trainers(|_, _| 0.1));
     for attempt in 0..3 {
         assert_eq!(alliance.attempt(attempt, &all_grow, &|_, _, _| ()).err(), Some(BoundsFixed));
-        assert_eq!(alliance.forecast, held);
+        assert_eq!(alliance.forecast.plan.clipping, held.plan.clipping);
+        assert_eq!((&alliance.forecast.planner, alliance.forecast.outliers), (&held.planner, held.outliers));
     }
     alliance.forecast.plan.clipping.is_fixed = false;
     assert!(clipped_sites(&alliance.save(&all_grow)).is_empty());
@@ -206,7 +208,7 @@ fn an_outlier_is_clipped_to_the_signed_factor_and_the_bound_widens_again_once_it
         assert!((1.0..1.5).contains(&(alliance.encoding().bound() / usual / f64::from(factor))));
         alliance.run(16, |_, _| 1e-4);
         alliance.run(1, |_, _| 8e-4);
-        assert_eq!(alliance.repeats, [(4, Outlier)]);
+        assert_eq!(alliance.repeats, [(4, Outlier), (21, Misfit)]);
     }
 }
 

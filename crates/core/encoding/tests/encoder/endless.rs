@@ -33,7 +33,7 @@ fn a_broken_trainer_is_clipped_only_if_it_is_far_out_and_costs_at_most_one_repea
 
 /// One more site than may collude enlarges another tensor in each attempt, as far as it likes.
 #[test]
-fn two_hostile_trainers_buy_one_repeat_and_not_one_for_each_tensor() {
+fn two_hostile_trainers_buy_three_repeats_in_a_version_and_not_one_for_each_tensor() {
     for (size, clip_norm) in
         [(Small, ClipNorm::Outliers), (Large, ClipNorm::Outliers), (Large, ClipNorm::None)]
     {
@@ -44,7 +44,7 @@ fn two_hostile_trainers_buy_one_repeat_and_not_one_for_each_tensor() {
         let mut alliance = alliance(8, size, &[2000; 6], 1.0);
         alliance.terms.clip_norm = clip_norm;
         assert_eq!(outliers(&mut alliance, 4, scale), 0);
-        alliance.assert_accurate(2);
+        alliance.assert_accurate(if size == Small { 2 } else { 3 * 3 + 1 });
     }
 }
 

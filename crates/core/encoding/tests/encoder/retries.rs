@@ -1,13 +1,13 @@
 //! No retry shows one site's update: all sums that are opened on one model clip every site alike.
 
 use rand::prelude::*;
-use wardround_encoding::Encoding;
+use wardround_encoding::{Contribution, Encoding, Trained};
 use wardround_plan::RepeatCause::{self, BoundsFixed};
 use wardround_plan::classes::TOP_CLASS;
 use wardround_plan::{ClipNorm, Forecast, Weights};
 
 use crate::alliance::Size::{self, Large, Small};
-use crate::alliance::{Alliance, LONG_TENSORS, Sent, Task, Update, encode, norm};
+use crate::alliance::{Alliance, LONG_TENSORS, Sent, Task, Update, ZEROS};
 
 const HONEST: [f64; 5] = [1e-4, 1e-5, 1e-4, 1e-3, 1e-3];
 const OUTLIER: usize = 3;
@@ -33,18 +33,14 @@ fn settled(sites: usize, size: Size, clip_norm: ClipNorm) -> Alliance {
     alliance
 }
 
-/// The update that a site's integers stand for.
-fn sent(encoding: &Encoding, update: &Update, weight: u32, seed: u32) -> Vec<f64> {
-    encoding.site_update(&encode(encoding, update, weight, seed), weight).unwrap().mean.concat()
-}
-
-/// Rounding can hide no other clipping, because a difference of two sums would show it.
+/// Any difference would show in that of two sums. The alliance checks that each sum has the updates times these factors.
 #[track_caller]
 fn assert_sent_alike(site: usize, trainers: impl Fn(Task) -> Update, first: &Encoding, second: &Encoding) {
-    let update = trainers(Task { version: 1, attempt: 0, site });
-    let [first, second] = [first, second].map(|encoding| sent(encoding, &update, 100, 0));
-    let difference = norm(first.iter().zip(&second).map(|(first, second)| first - second));
-    assert!(difference < 1e-3 * norm(first.into_iter()), "site {site} was clipped differently");
+    let update = &trainers(Task { version: 1, attempt: 0, site });
+    let contribution =
+        Contribution { trained: Trained { update, base: ZEROS }, sums: &[], weight: 100, seed: 0 };
+    let [first, second] = [first, second].map(|it| it.encode(contribution).unwrap().clipped().factor);
+    assert!((first / second - 1.0).abs() < 1e-6, "site {site} was clipped differently");
 }
 
 /// Opens a sum that is then not saved, and returns its encoding.

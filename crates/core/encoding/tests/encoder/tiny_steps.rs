@@ -22,7 +22,7 @@ fn steps_down_to_1e_minus_36_are_accurate_under_every_limit_with_any_weights() {
 fn a_float64_step_is_accurate_even_if_float32_cannot_hold_it() {
     for limit in [1e-30, 4.0, 1e30] {
         for tiny in [1e-44, 1e-50, 1e-160, 1e-300, 1e-315] {
-            let mut alliance = Alliance::new(&UNEVEN, &[1100, 1, 40], limit);
+            let mut alliance = Alliance::new(&UNEVEN, &[1024, 1, 40], limit);
             alliance.terms.tensors.iter_mut().for_each(|extent| extent.format = Format::Float64);
             assert!(alliance.run(3, |_, _| tiny).mean.concat().iter().all(|&it| it != 0.0));
             alliance.assert_accurate(if tiny > 1e-51 { 1 } else { 2 });
@@ -31,9 +31,21 @@ fn a_float64_step_is_accurate_even_if_float32_cannot_hold_it() {
 }
 
 #[test]
+fn a_large_tensor_whose_step_is_too_small_for_its_digits_is_named_in_every_version() {
+    for (format, limit, tiny) in
+        [(Format::Float64, 4.0, 1e-50), (Format::Float64, 4.0, 1e-315), (Format::Float32, 1e30, 1e-44)]
+    {
+        let mut alliance = Alliance::new(&UNEVEN, &[1100, 40], limit);
+        alliance.terms.tensors.iter_mut().for_each(|extent| extent.format = format);
+        alliance.run(3, |_, _| tiny);
+        assert_eq!(alliance.unresolved, [(1, 0), (2, 0), (3, 0)], "{tiny:e}");
+    }
+}
+
+#[test]
 fn the_least_float32_is_saved_under_the_widest_limit() {
-    let (least, mut alliance) = (f32::from_bits(1), Alliance::new(&UNEVEN, &[2000], 1e30));
-    let saved = alliance.save(|_| vec![vec![least.into(); 2000]]);
+    let (least, mut alliance) = (f32::from_bits(1), Alliance::new(&UNEVEN, &[1024], 1e30));
+    let saved = alliance.save(|_| vec![vec![least.into(); 1024]]);
     assert!(saved.step[0].iter().all(|&it| it as f32 == least));
 }
 

@@ -174,11 +174,11 @@ fn a_tensor_may_stop_moving_and_start_again() {
         Training::of(&study, 1, (0..10).map(|_| (vec![normal(&mut rng, 4096, 1e-3), vec![0.0; 4096]], 1)));
     let saved = study.save(&training);
     assert_eq!((saved.ends(), norm(saved.mean[1].clone())), (vec![End::Saved], 0.0));
-    assert_eq!(study.attempt(&study.forecast.plan.words, &training).layout().values(), 4096);
+    assert_eq!(study.attempt(&study.forecast.plan.words, &training).layout().values(), 2 * 4096);
 
     let training = ten_sites(&study, 2, 1e-3);
     let saved = study.save(&training);
-    assert_eq!(saved.ends(), [End::Misfit, End::Saved]);
+    assert_eq!(saved.ends(), [End::Saved]);
     assert!(training.worst_error(&saved.mean) <= 0.001);
 
     let all_idle = Training::of(&study, 3, (0..3).map(|_| (vec![vec![0.0; 4096]; 2], 1)));

@@ -186,7 +186,11 @@ impl Study {
                 if cause == RepeatCause::BoundsFixed {
                     self.rounds.note_held_by_bound();
                 }
-                self.abort_with(number, AbortReason::Recalibrate, None, shared)
+                let outcome = self.abort_with(number, AbortReason::Recalibrate, None, shared);
+                if cause == RepeatCause::NoLevels {
+                    self.rounds.note_measured();
+                }
+                outcome
             }
             Decision::Investigate(inquiry) => {
                 self.abort_with(number, AbortReason::Garbage, Some(inquiry), shared)

@@ -338,6 +338,7 @@ fn with_two_large_tensors() -> Rig {
     (rig.update, rig.scales) = (1e-2, vec![1.0, 1e-2]);
     rig.seal_with(0..QUORUM);
     assert!(matches!(rig.conclude(), Decision::Repeat { cause: RepeatCause::NoLevels, .. }));
+    assert_eq!(rig.ledger.study().unwrap().encoding_status().repeated_rounds, 0);
     rig.seal_with(0..QUORUM);
     assert!(matches!(rig.conclude(), Decision::Save(_)));
     rig

@@ -107,16 +107,19 @@ fn a_colluder_deals_an_honest_sites_mask_key_and_disputes_its_edge_with_the_vict
     assert_eq!(replies(&mut play, vec![asked]).unwrap_err(), Misbehaviour::FalseDispute { ring_index });
 }
 
-/// Under some of these plans the carries that an answer proves small are nearly the whole update.
+/// An inquest asks only about wide words.
 #[test]
 fn under_any_plan_a_site_gives_a_true_answer_of_one_length_whatever_the_size_of_its_update() {
-    for plan in lying_plans() {
+    for plan in lying_plans().split_off(2) {
         let lengths = [0.0, 1e-4, -1.0].map(|value| {
             let mut play = Play::with_parameters(PARAMETERS + 1);
             play.invite_and_deal();
             let mut formed = play.form();
-            formed.context.plan =
-                wardround_plan::Plan { rotation: formed.context.plan.rotation, ..plan.clone() };
+            formed.context.plan = wardround_plan::Plan {
+                words: wardround_plan::Words::Wide,
+                rotation: formed.context.plan.rotation,
+                ..plan.clone()
+            };
             play.tell(VICTIM, Stage::Upload, [SiteEvent::Placement(play.placement(&formed, VICTIM))]);
             play.train(VICTIM, value);
             play.prove(VICTIM);

@@ -91,7 +91,7 @@ impl Attempts {
         let failing = self.failing(misses.keys()).into_iter().chain(withholding).cloned().collect();
         Some(Aborts {
             rounds: *aborts,
-            last_reason: (*last_abort)?,
+            last_reason: last_abort.filter(|_| *aborts > 0)?,
             withdrawals: withdrawals.clone(),
             failing,
         })

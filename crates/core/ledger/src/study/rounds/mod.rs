@@ -205,6 +205,11 @@ impl Rounds {
         self.attempts.begin_next_version();
     }
 
+    /// The round that was just aborted had only samples. It has not failed, so it calls for no pause and no alert.
+    pub fn note_measured(&mut self) {
+        self.attempts.aborts = self.attempts.aborts.saturating_sub(1);
+    }
+
     /// The open round is to be repeated, because a fixed bound would have clipped too many sites.
     pub fn note_held_by_bound(&mut self) {
         self.attempts.held_by_bound += 1;
