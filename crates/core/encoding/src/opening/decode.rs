@@ -13,7 +13,7 @@ use crate::floats::{greater, lesser, peak, squares};
 use crate::grid::{DIGIT_BITS, Role};
 use crate::mean::Mean;
 use crate::placement::{Reader, Stretch};
-use crate::turning::IdleRows;
+use crate::turning::{IdleRows, RUN};
 
 /// A whole sum, decoded.
 #[derive(Clone, PartialEq)]
@@ -153,7 +153,10 @@ impl Mean for Decoder<'_> {
             }
             Strip::Row(row) => self.decode(&row, take),
             Strip::Zeros(tensor, elements) => {
-                take(tensor, elements.start, &vec![0.0; elements.len()]);
+                let zeros = vec![0.0; RUN.min(elements.len())];
+                for first in elements.clone().step_by(RUN) {
+                    take(tensor, first, &zeros[..RUN.min(elements.end - first)]);
+                }
                 let size = PieceSize { tensor: tensor as u32, norm: 0.0, peak: 0.0 };
                 Ok(Vec::from_iter(terms.tensors[tensor].is_real().then_some(size)))
             }

@@ -17,7 +17,7 @@ use crate::placement::Reader;
 const SHORTEST_ROW: usize = 48;
 
 /// A piece's mean is handed on in runs of this many values, which stay in the cache while they are stepped.
-const RUN: usize = 1 << 14;
+pub(crate) const RUN: usize = 1 << 14;
 
 /// Turning spreads the rounding errors over a piece, and so over rows that no site moved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

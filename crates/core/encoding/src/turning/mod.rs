@@ -12,6 +12,7 @@ mod units;
 
 pub use cut::{Cut, Piece};
 pub use mean::IdleRows;
+pub(crate) use mean::RUN;
 pub(crate) use rotation::Rotation;
 pub use turned::Floats;
 pub(crate) use turned::{Float, Turned};

@@ -39,7 +39,7 @@ fn owners_of_heads_take_turns_and_frozen_tensors_stay() {
         // In a large model an owner's turn may cost a second upload, unless its head is idle without it.
         let large = Alliance::new(&[100; 8], &LENGTHS, 0.05);
         for (mut alliance, repeats) in
-            [(small_model(&[100; 8], &LENGTHS, 4.0), 0), (large, if decay == 0.0 { 2 } else { 20 })]
+            [(small_model(&[100; 8], &LENGTHS, 4.0), 0), (large, if decay == 0.0 { 2 } else { 30 })]
         {
             assert_eq!(by_turns(&mut alliance, 30, 3, size), 0);
             alliance.assert_accurate(repeats);

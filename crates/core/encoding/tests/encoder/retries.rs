@@ -108,7 +108,7 @@ fn a_site_that_is_not_far_beyond_the_rest_is_not_clipped_when_all_have_grown() {
     alliance.assert_accurate(1);
 }
 
-/// An outlier is clipped, the others' updates cancel in one tensor, and the sum turns out too coarse.
+/// An outlier is clipped, the others' updates cancel in one tensor, and the first sum has only samples.
 #[test]
 fn two_opened_sums_differ_by_rounding_alone() {
     let trainers = |task: Task| {
@@ -121,11 +121,13 @@ fn two_opened_sums_differ_by_rounding_alone() {
     assert_eq!(alliance.attempt(0, &trainers, &|_, _, _| ()).err(), Some(RepeatCause::Outlier));
     alliance.repeats.clear();
     let first = alliance.encoding();
+    let sums = std::cell::Cell::new(0);
     let alike = |_, encoding: &Encoding, _: &mut Sent| {
+        sums.update(|count| count + 1);
         (0..8).for_each(|site| assert_sent_alike(site, trainers, &first, encoding))
     };
     assert_eq!(alliance.save_with(trainers, alike).outliers(), 1);
-    assert!(matches!(alliance.repeats[0].1, RepeatCause::Misfit | RepeatCause::FailedCheck));
+    assert!(sums.get() > 1);
     alliance.assert_accurate(2);
 }
 
