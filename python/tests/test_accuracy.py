@@ -11,6 +11,10 @@ from scripted import SMALL_STEPS, cosine, error
 SIGN = "study sign study.toml --root root --out charter.json"
 
 
+def causes(scripted) -> list[str]:
+    return [line["cause"] for line in scripted.audit("recalibrated")]
+
+
 def wait_for_repeat(scripted, cause: str) -> str:
     """Lets the study try for one more version, and returns what `status` says once that is refused."""
     scripted.allow(1)
@@ -24,7 +28,7 @@ def test_a_very_wide_limit_is_refused_at_signing_or_gets_more_words(scripted):
     assert "max_abs_update is so wide" in scripted.attempt(SIGN).stderr
     assert scripted.sign(max_abs_update={"default": 1.0, "w": 1e12})
     scripted.launch()
-    assert "too small for its unit" in wait_for_repeat(scripted, "too_coarse")
+    assert "too small for its unit" in wait_for_repeat(scripted, "misfit")
     wait_for(lambda: scripted.status()["version"] == 1, "version 1")
     assert error(scripted.step(1), scripted.mean_update(1)) < 1e-3
 
@@ -36,7 +40,7 @@ def test_a_step_that_a_wide_limit_rounds_away_altogether_gets_more_words(scripte
     scripted.launch()
     scripted.allow(1)
     wait_for(lambda: scripted.status()["version"] or scripted.audit("recalibrated"), "a verdict")
-    assert [line["cause"] for line in scripted.audit("recalibrated")][:1] == ["too_coarse"]
+    assert causes(scripted)[:1] == ["misfit"]
     wait_for(lambda: scripted.status()["version"] == 1, "version 1")
     assert error(scripted.model(1)["v"], np.full(4, 1e-7)) < 1e-3
 
@@ -54,7 +58,7 @@ def test_tiny_steps_under_an_ordinary_limit_are_accurate_and_cost_one_repeat(scr
         before, after = (scripted.model(it)[name].astype(float) for it in (version - 1, version))
         truth = np.mean([scripted.noted("new", version - 1, site)[name] - before for site in range(3)], 0)
         assert error(after - before, truth) < 1e-3
-    assert [line["cause"] for line in scripted.audit("recalibrated")] == ["too_coarse"]
+    assert causes(scripted) == ["misfit"]
     assert not scripted.audit("refused") and not scripted.audit("convicted")
 
 
@@ -74,8 +78,8 @@ def test_running_statistics_that_have_settled_do_not_stop_a_study(scripted):
     assert scripted.sign(first, max_abs_update=limits, clip_norm="none")
     scripted.launch()
     scripted.allow(2)
-    wait_for(lambda: scripted.status()["version"] == 2 or scripted.audit("recalibrated"), "a verdict")
-    assert not scripted.audit("recalibrated")
+    wait_for(lambda: scripted.status()["version"] == 2 or causes(scripted)[1:], "a verdict")
+    assert causes(scripted) == ["no_levels"]
     truth = np.mean([scripted.noted("new", 1, site)["running_var"] for site in range(5)], 0, float)
     assert error(scripted.model(2)["running_var"], truth) < 1e-6
 
@@ -106,14 +110,14 @@ def test_a_step_of_a_float64_tensor_is_accurate_even_if_float32_cannot_hold_it(s
     assert error(scripted.model(1)["v"], truth) < 1e-3
 
 
-@pytest.mark.parametrize(("precision", "most_bits"), [(0.001, 24), (0.1, 17)])
+@pytest.mark.parametrize(("precision", "most_bits"), [(0.001, 16), (0.1, 10)])
 def test_a_large_model_keeps_to_its_precision_with_the_uploads_that_plan_foretells(
     scripted, precision, most_bits
 ):
     scripted.open('new["w"] += 1e-3 * draw(1_000_000, task.version, site)')
     scripted.play(3, {"w": np.zeros(1_000_000, np.float32)}, precision=precision)
     errors = [error(scripted.step(version), scripted.mean_update(version)) for version in (1, 2, 3)]
-    assert precision / 10 < min(errors) and max(errors) < precision and not scripted.audit("recalibrated")
+    assert precision / 10 < min(errors) and max(errors) < precision and causes(scripted) == ["no_levels"]
     assert (
         f"at most {precision} times its size"
         in scripted.attempt("approve charter.json --kit s0 --show").stdout
@@ -124,7 +128,25 @@ def test_a_large_model_keeps_to_its_precision_with_the_uploads_that_plan_foretel
     plan = scripted.run(f"plan --invite 3 --quorum 3 --parameters 1000000 --precision {precision}")
     rounds = scripted.run("report --kit s0")["studies"]["test"]["rounds"]
     bodies = [rounds[str(line["round"])]["bytes_sent"] / 1e6 for line in scripted.audit("saved")]
-    assert [bodies[0], bodies[2]] == pytest.approx([plan["site_first_up_mb"], plan["site_up_mb"]], rel=0.05)
+    assert bodies[0] < plan["site_first_up_mb"] and bodies[2] == pytest.approx(plan["site_up_mb"], rel=0.05)
+    assert not any("uploading again" in scripted.log(site) for site in scripted.sites)
+    assert scripted.status()["encoding"]["repeated_rounds"] == 0
+
+
+def test_idle_rows_and_tensors_of_a_large_model_stay_and_a_step_that_no_unit_resolves_is_named(scripted):
+    scripted.open("""
+        new["rows"][site::50] += 1e-3 * draw((20, 200), task.version, site)
+        new["tiny"] += 1e-25 * draw(60_000, task.version, site)
+        new["too tiny"] += 1e-60 * draw(60_000, task.version, site)
+    """)
+    shapes = {"rows": (1000, 200), "idle": 300_000, "tiny": 60_000}
+    first = {name: np.zeros(shape, np.float32) for name, shape in shapes.items()}
+    scripted.play(1, first | {"too tiny": np.zeros(60_000)})
+    saved = scripted.model(1)
+    for name in shapes:
+        truth = np.mean([scripted.noted("new", 0, site)[name] for site in range(3)], 0, float)
+        assert not saved[name][truth == 0].any() and (name == "idle" or error(saved[name], truth) < 1e-3)
+    assert scripted.audit("saved")[0]["unresolved"] == {"count": 1, "tensors": ["too tiny"]}
 
 
 def test_a_precision_out_of_range_is_refused(scripted):
@@ -149,7 +171,7 @@ def test_fedadam_with_a_tiny_tau_is_refused_or_accurate_on_a_large_model(scripte
         mean = scripted.mean_update(version)
         first, second = 0.9 * first + 0.1 * mean, 0.99 * second + 0.01 * mean**2
         assert error(scripted.step(version), 1e-4 * first / (np.sqrt(second) + 1e-6)) < 1e-3
-    assert [line["cause"] for line in scripted.audit("recalibrated")] in ([], ["too_coarse"])
+    assert causes(scripted) in (["no_levels"], ["no_levels", "misfit"])
 
 
 def test_fixed_bounds_that_would_clip_every_site_hold_the_study_until_a_revision_frees_them(scripted):

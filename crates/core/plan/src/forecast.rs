@@ -68,7 +68,7 @@ pub struct Outliers {
     pub is_settled: bool,
 }
 
-/// Why a round is repeated. The aliases are the names in the audit lines of releases up to 0.5.0.
+/// Why a round is repeated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RepeatCause {
@@ -76,12 +76,14 @@ pub enum RepeatCause {
     UpdatesGrew,
     BoundsFixed,
     NoLevels,
-    #[serde(alias = "wrapped")]
     FailedCheck,
-    #[serde(alias = "size_jumped", alias = "too_coarse")]
     Misfit,
     NoBound,
     Outlier,
+    /// This and the next two are only in the audit lines of releases up to 0.5.0.
+    SizeJumped,
+    Wrapped,
+    TooCoarse,
 }
 
 impl Plan {
@@ -110,8 +112,8 @@ impl fmt::Display for RepeatCause {
                  aborted sum clipped; if this goes on, have the trainers take smaller steps, and see `wardround status`"
             }
             Self::NoLevels => "the sizes of the large tensors' steps had to be measured first",
-            Self::FailedCheck => "a value of the sum may have been too large for its word, so all words are now wider",
-            Self::Misfit => "the step of some tensor was too large for its words, or too small for its unit",
+            Self::FailedCheck | Self::Wrapped => "a value of the sum may have been too large for its word, so all words are now wider",
+            Self::Misfit | Self::SizeJumped | Self::TooCoarse => "the step of some tensor was too large for its words, or too small for its unit",
         })
     }
 }

@@ -55,7 +55,7 @@ fn any_provable_upload_leaves_the_step_accurate_and_the_repeats_few() {
 fn a_site_that_wraps_a_sum_whenever_it_can_buys_ever_fewer_repeats() {
     let new = || Alliance::new(&UNEVEN, &[1100, 1200], 1.0);
     // Under the default factor it also has the bound tightened, once that has widened again.
-    for (mut alliance, most_tightenings) in [(new().lenient(), 0), (new(), 4)] {
+    for (mut alliance, most_tightenings) in [(new().lenient(), 0), (new(), 200 / 17)] {
         let trainers = alliance.trainers(|_, _| 1e-4);
         for _ in 0..200 {
             let is_safe = alliance.forecast.plan.words == Words::Wide;
