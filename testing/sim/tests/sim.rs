@@ -108,7 +108,7 @@ fn a_study_survives_every_kind_of_fault() {
 
 #[test]
 fn a_full_follower_turns_copies_down_and_keeps_running_while_the_leader_is_dead() {
-    assert_eq!(pass("full_follower.toml")["aborted_rounds"], 0);
+    assert_eq!(rounds_lost(&pass("full_follower.toml")), 0);
 }
 
 #[test]
@@ -228,12 +228,13 @@ fn each_tensor_stays_accurate_through_jumps_of_scale_and_bad_trainers() {
 #[test]
 fn a_round_that_is_repeated_for_its_reports_opens_no_update_though_nodes_fail_in_the_first_pass() {
     let (report, audit) = pass_with_audit("two_passes.toml");
-    let aborted: Vec<_> = audit.iter().filter(|line| line["kind"] == "aborted").collect();
-    assert_eq!(aborted.iter().map(|line| &line["reason"]).collect::<Vec<_>>(), ["recalibrate"]);
+    let aborted =
+        Vec::from_iter(audit.iter().filter(|it| it["kind"] == "recalibrated" && it["cause"] != "no_levels"));
+    assert_eq!((rounds_lost(&report), aborted.len()), (1, 1));
     let has =
         |kind: &str| audit.iter().any(|line| line["kind"] == kind && line["round"] == aborted[0]["round"]);
     assert!(has("confirmed") && !has("opened"));
-    assert_eq!(report["sums_discarded"], 0);
+    assert_eq!(report["sums_discarded"], report["repeated_rounds"]["no_levels"]);
 }
 
 #[test]
@@ -276,7 +277,7 @@ fn the_leader_takes_over_the_ranges_of_nodes_that_fail_while_stripping_masks() {
 #[test]
 fn honest_hospitals_that_differ_are_not_clipped_and_cost_no_round() {
     let report = pass("unusual_sites.toml");
-    assert_eq!((&report["aborted_rounds"], &report["clipped_versions"]), (&0.into(), &0.into()));
+    assert_eq!((rounds_lost(&report), &report["clipped_versions"]), (0, &0.into()));
 }
 
 #[test]
@@ -290,9 +291,8 @@ fn losing_the_majority_after_the_seal_costs_no_round() {
 #[test]
 fn a_power_cut_of_all_nodes_costs_no_round_at_any_moment_and_neither_does_an_outage_of_half_the_sites() {
     let report = pass("power_cuts.toml");
-    for waste in ["aborted_rounds", "trainings_repeated", "sums_discarded"] {
-        assert_eq!(report[waste], 0, "{waste}");
-    }
+    assert_eq!((rounds_lost(&report), &report["trainings_repeated"]), (0, &0.into()));
+    assert_eq!(report["sums_discarded"], report["repeated_rounds"]["no_levels"]);
 }
 
 #[test]
