@@ -10,10 +10,10 @@ use crate::group::{Blinder, ITEM_BYTES, Point, Scalar, decode_points};
 use crate::hash::Label;
 use crate::noise_signs::NoiseSigns;
 use crate::norm::{self, Claim, Shape};
+use crate::report;
 use crate::share::Share;
 use crate::statement::Statement;
 use crate::transcript::{FalseProof, Reader};
-use crate::{report, ring};
 
 /// What a node must check of one site's upload. The masked words are not needed.
 #[derive(Clone, Copy, Debug)]
@@ -46,66 +46,19 @@ pub struct Verified {
     /// With noise, for the same rows: the commitment to the noise with its sign, and the offset of the minus side's blinding.
     pub(crate) noise: Vec<(Point, Scalar)>,
     /// If the layout has ring rows, this has all the commitments.
-    pub(crate) ring: Option<Box<ring::Verified>>,
+    pub(crate) ring: Option<Box<RingCommitments>>,
 }
 
-/// Verifies several uploads for much less than each costs alone. The results are those of [`Upload::verify`], in order.
-pub fn verify_batch(uploads: &[Upload]) -> Vec<Result<Verified, FalseProof>> {
-    let digests = Vec::from_iter(
-        uploads.iter().map(|upload| *upload.hasher().update(upload.proof).finalize().as_bytes()),
-    );
-    Equations::settle(&digests, |index, equations| {
-        let upload = &uploads[index];
-        match upload.statement.in_ring_rows() {
-            Some(_) if upload.pledge.is_some() => Err(FalseProof::OtherNoise),
-            Some(statement) => Ok(upload.holding(upload.in_ring_rows(&statement).read(equations)?)),
-            None => upload.read(None, equations),
-        }
-    })
+/// The commitments of an upload with ring rows.
+#[derive(Clone, Debug)]
+pub(crate) struct RingCommitments {
+    pub first_row: usize,
+    /// Those to the ring rows from that one on.
+    pub rows: Vec<Point>,
+    pub rest: Verified,
 }
 
 impl Upload<'_> {
-    pub fn verify(&self) -> Result<Verified, FalseProof> {
-        verify_batch(&[*self]).remove(0)
-    }
-
-    /// Takes the commitments **without** looking at the proof or the pledge. This is only for an upload that the log
-    /// records as verified, after a restart or on another replica. The caller must match them against the logged hash.
-    pub fn verified_earlier(&self) -> Result<Verified, FalseProof> {
-        self.verified_earlier_in(0..self.statement.layout().row_count())
-    }
-
-    /// Like [`Self::verified_earlier`], for a [total of these rows](crate::Total::of_rows). It decodes only their points.
-    ///
-    /// # Panics
-    /// If the layout has no such rows.
-    pub fn verified_earlier_in(&self, rows: Range<usize>) -> Result<Verified, FalseProof> {
-        let layout = self.statement.layout();
-        let Some((split, statement)) = layout.split().zip(self.statement.in_ring_rows()) else {
-            return self.points(rows.clone()).and_then(|points| self.witness(rows, points));
-        };
-        let (bands, rest) = (split.bands_in(layout, &rows), split.rest_in(layout, &rows));
-        Ok(self.holding(self.in_ring_rows(&statement).verified_earlier_in(bands, rest)?))
-    }
-
-    fn in_ring_rows<'a>(&'a self, statement: &'a ring::Statement) -> ring::Upload<'a> {
-        let Self { context, ring_index, commitments, proof, .. } = *self;
-        ring::Upload { statement, context, ring_index, commitments, proof }
-    }
-
-    fn holding(&self, ring: ring::Verified) -> Verified {
-        Verified {
-            statement: self.statement.clone(),
-            context: self.context,
-            ring_index: self.ring_index,
-            digest: self.hasher().finalize().into(),
-            first_row: 0,
-            rows: Vec::new(),
-            noise: Vec::new(),
-            ring: Some(ring.into()),
-        }
-    }
-
     /// The hash of all that the update's proof is about.
     pub(crate) fn hasher(&self) -> blake3::Hasher {
         Label::UploadProof.hasher(&[
@@ -172,7 +125,7 @@ impl Upload<'_> {
     }
 
     /// The commitments to these rows of the update, and then to those of any noise.
-    fn points(&self, rows: Range<usize>) -> Result<Vec<Point>, FalseProof> {
+    pub(crate) fn points(&self, rows: Range<usize>) -> Result<Vec<Point>, FalseProof> {
         if self.commitments.len() != self.statement.commitment_bytes() {
             return Err(FalseProof::Malformed);
         }
@@ -189,7 +142,7 @@ impl Upload<'_> {
         sections.map(move |all| &all[ITEM_BYTES * rows.start..ITEM_BYTES * rows.end])
     }
 
-    fn witness(&self, range: Range<usize>, mut rows: Vec<Point>) -> Result<Verified, FalseProof> {
+    pub(crate) fn witness(&self, range: Range<usize>, mut rows: Vec<Point>) -> Result<Verified, FalseProof> {
         let signs = NoiseSigns { context: self.context, ring_index: self.ring_index };
         let offsets = self.sections(range.clone()).nth(2).unwrap_or_default().as_chunks().0;
         let noise = (range.clone().zip(rows.split_off(range.len())).zip(offsets))

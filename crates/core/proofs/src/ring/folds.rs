@@ -5,7 +5,7 @@
 
 use crate::parts::{Scalar, dot};
 
-use crate::ring::layout::{BANDS_IN_VECTOR, Layout};
+use crate::bands::{BANDS_IN_VECTOR, Layout};
 
 /// The cells that a later fold makes into one. A group that lacks some has zeros, with a weight of zero.
 pub(crate) const ARITY: usize = 8;

@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use crate::parts::{Label, Scalar};
 
+use crate::bands::{DEGREE, Layout, STEPS};
 use crate::ring::combine::Factors;
-use crate::ring::layout::{DEGREE, Layout, STEPS};
 
 /// A sum of independent terms is beyond this many standard deviations with a chance below 2^-161.
 const DEVIATIONS: u128 = 15;

@@ -12,8 +12,8 @@ use crate::parts::{
 use rand::CryptoRng;
 use zeroize::Zeroizing;
 
+use crate::bands::{COLUMNS, DEGREE};
 use crate::ring::combine::combined;
-use crate::ring::layout::{COLUMNS, DEGREE};
 
 /// The left side of the equation.
 pub(crate) struct Forms {

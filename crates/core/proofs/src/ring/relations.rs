@@ -4,10 +4,10 @@ use crate::parts::norm::pairs;
 use crate::parts::{Challenges, Factor, Scalar, TESTS, Wide, dot, in_ranges, powers};
 use bytemuck::Zeroable;
 
+use crate::bands::{COLUMNS, DEGREE, LANES, LINES, Layout, STEPS};
 use crate::ring::folds::{self, Cells, PAIRS, later_folds};
 use crate::ring::kernel::Line;
 use crate::ring::key::Key;
-use crate::ring::layout::{COLUMNS, DEGREE, LANES, LINES, Layout, STEPS};
 use crate::ring::opening::Forms;
 
 /// All that the proof has drawn or shown before its last step.

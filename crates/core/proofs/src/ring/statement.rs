@@ -4,9 +4,9 @@ use crate as proofs;
 use crate::parts::norm::Shape;
 use crate::parts::{Blinder, ITEM_BYTES, Label, TESTS};
 
+use crate::bands::{BANDS_IN_VECTOR, COLUMNS, DEGREE, LINES, Layout, TILES_IN_VECTOR};
 use crate::ring::folds::later_folds;
 use crate::ring::key::mixture_limit;
-use crate::ring::layout::{BANDS_IN_VECTOR, COLUMNS, DEGREE, LINES, Layout, TILES_IN_VECTOR};
 use crate::ring::opening;
 
 /// A layout of narrow values, and the statement about the *rest* of the upload, such as its 64-bit runs and its size

@@ -6,19 +6,20 @@
 use std::ops::Range;
 
 use crate::parts::{Blinder, Point, Scalar, bases, dot, in_ranges, powers, public_sum};
-use crate::{self as proofs, AddError, Seeds, Stopped};
+use crate::{Seeds, Stopped};
 use bytemuck::Zeroable;
 use fearless_simd::{Simd, dispatch};
 use rand::CryptoRng;
 use wardround_planted::{Bug, is_planted};
 
+use crate::bands::{DEGREE, LANES, LINES, Layout, TILE};
 use crate::ring::combine::combined;
 use crate::ring::kernel::combination::{Combination, DIGIT_BITS, DIGIT_TILES, Factor};
 use crate::ring::kernel::hash::{Hasher, Spectra};
 use crate::ring::kernel::{Instructions, Line, TileBuffer};
 use crate::ring::key::Key;
-use crate::ring::layout::{DEGREE, LANES, LINES, Layout, TILE, Values};
-use crate::ring::verifier::Verified;
+use crate::ring::values::Values;
+use crate::verifier::RingCommitments;
 
 /// A node hashes so many blocks together, under limbs of the key that have so many bits.
 ///
@@ -28,7 +29,7 @@ use crate::ring::verifier::Verified;
 pub(crate) const EXACT_BLOCKS: usize = 64;
 pub(crate) const EXACT_LIMB_BITS: u32 = 16;
 
-/// The sum of the counted sites' commitments, to their ring rows and to the rest.
+/// The sum of the counted sites' commitments to their ring rows.
 #[derive(Clone)]
 pub struct Total {
     layout: Layout,
@@ -36,7 +37,6 @@ pub struct Total {
     /// The bands whose commitments are added up.
     bands: Range<usize>,
     rows: Vec<Point>,
-    rest: proofs::Total,
 }
 
 /// Why a sum must not be saved.
@@ -52,30 +52,24 @@ pub enum SumError {
 }
 
 impl Total {
-    /// The total of no sites in these bands. `rest` is that of no sites either.
-    pub fn of_bands(layout: &Layout, bands: Range<usize>, rest: proofs::Total, context: [u8; 32]) -> Self {
+    /// The total of no sites in these bands.
+    pub fn of_bands(layout: &Layout, bands: Range<usize>, context: [u8; 32]) -> Self {
         let rows = vec![Point::default(); LANES * bands.len()];
-        Self { layout: layout.clone(), context, bands, rows, rest }
+        Self { layout: layout.clone(), context, bands, rows }
     }
 
-    /// The caller has compared the layouts.
-    pub fn add(&mut self, upload: &Verified) -> Result<(), AddError> {
-        let skipped = (LANES * self.bands.start).checked_sub(upload.first_row).ok_or(AddError::OtherRound)?;
-        let rows = upload.rows.get(skipped..skipped + self.rows.len()).ok_or(AddError::OtherRound)?;
-        self.rest.add(&upload.rest)?;
+    /// Adds nothing if the upload lacks these bands. The caller has compared the layouts and the sites.
+    pub fn add(&mut self, upload: &RingCommitments) -> Option<()> {
+        let skipped = (LANES * self.bands.start).checked_sub(upload.first_row)?;
+        let rows = upload.rows.get(skipped..skipped + self.rows.len())?;
         self.rows.iter_mut().zip(rows).for_each(|(sum, row)| *sum += row);
-        Ok(())
+        Some(())
     }
 
     /// The total of both totals' sites, which are in the same bands.
     pub fn and(mut self, other: Self) -> Self {
         self.rows.iter_mut().zip(other.rows).for_each(|(sum, row)| *sum += row);
-        Self { rest: self.rest.and(other.rest), ..self }
-    }
-
-    /// The total of the same uploads' rest, which checks its own rows.
-    pub fn rest(&self) -> &proofs::Total {
-        &self.rest
+        self
     }
 
     /// Checks some bands of the unmasked sum. It reads each word once, on the current `rayon` pool, and takes its low
@@ -97,8 +91,7 @@ impl Total {
         }
         let rows = LANES * bands.start..LANES * bands.end;
         let commitments = &self.rows[rows.start - LANES * self.bands.start..][..rows.len()];
-        let blindings =
-            Seeds::ring_blindings(opened, rows.clone()).filter(|_| self.rest.is_opened_by(opened));
+        let blindings = Seeds::ring_blindings(opened, rows.clone());
         let blindings = blindings.ok_or(SumError::WrongSeeds)?;
 
         let factors = Vec::from_iter(rows.map(|_| Factor::random(rng)));

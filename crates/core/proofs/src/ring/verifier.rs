@@ -6,12 +6,13 @@ use crate::parts::norm::{self, Claim};
 use crate::parts::{Equations, ITEM_BYTES, Label, Point, Reader, Scalar, Share, TESTS, decode_points};
 use crate::{self as proofs, FalseProof};
 
+use crate::bands::{COLUMNS, LANES, LINES, Layout, STEPS};
 use crate::ring::folds::{ARITY, later_folds};
 use crate::ring::key::{Key, mixture_limit};
-use crate::ring::layout::{COLUMNS, LANES, LINES, Layout, STEPS};
 use crate::ring::opening::{self, Terms};
 use crate::ring::relations::Public;
 use crate::ring::statement::Statement;
+use crate::verifier::RingCommitments;
 
 /// What a node must check of one site's upload. The masked words are not needed.
 #[derive(Clone, Copy, Debug)]
@@ -24,17 +25,8 @@ pub struct Upload<'a> {
     pub proof: &'a [u8],
 }
 
-/// The commitments of an upload whose proof holds. Nothing else can be added to a [`Total`](crate::ring::Total).
-#[derive(Clone, Debug)]
-pub struct Verified {
-    pub(crate) first_row: usize,
-    /// The commitments to the ring rows from that one on.
-    pub(crate) rows: Vec<Point>,
-    pub(crate) rest: proofs::Verified,
-}
-
 impl Upload<'_> {
-    pub fn verify(&self) -> Result<Verified, FalseProof> {
+    pub fn verify(&self) -> Result<RingCommitments, FalseProof> {
         let digest = *self.hasher().update(self.proof).finalize().as_bytes();
         Equations::settle(&[digest], |_, equations| self.read(equations)).remove(0)
     }
@@ -44,11 +36,11 @@ impl Upload<'_> {
         &self,
         bands: Range<usize>,
         rest: Range<usize>,
-    ) -> Result<Verified, FalseProof> {
+    ) -> Result<RingCommitments, FalseProof> {
         let (first_row, end) = (LANES * bands.start, LANES * bands.end);
         let rows = decode_points(&self.own_commitments()?[ITEM_BYTES * first_row..ITEM_BYTES * end]);
         let rest = self.rest().verified_earlier_in(rest)?;
-        Ok(Verified { first_row, rows: rows.ok_or(FalseProof::Malformed)?, rest })
+        Ok(RingCommitments { first_row, rows: rows.ok_or(FalseProof::Malformed)?, rest })
     }
 
     /// The hash of all that the proof is about.
@@ -62,7 +54,7 @@ impl Upload<'_> {
     }
 
     /// What it returns counts only if the equations hold.
-    pub fn read(&self, equations: &mut Equations) -> Result<Verified, FalseProof> {
+    pub fn read(&self, equations: &mut Equations) -> Result<RingCommitments, FalseProof> {
         if self.proof.len() != self.statement.proof_bytes() {
             return Err(FalseProof::Malformed);
         }
@@ -72,7 +64,7 @@ impl Upload<'_> {
         let mut reader = Reader::new(self.hasher().update(rest_proof).clone(), proof);
         read_proof(self.statement.layout(), &self.context, &rows, share.commitment, &mut reader, equations)?;
         reader.finish()?;
-        Ok(Verified { first_row: 0, rows, rest })
+        Ok(RingCommitments { first_row: 0, rows, rest })
     }
 
     /// The commitments to the rows, and to their share of the limit.

@@ -14,11 +14,10 @@ use self::source::{Checksum, Watched};
 use crate::group::{Point, Scalar};
 use crate::hash::Label;
 use crate::layout::{Layout, Row};
-use crate::ring::{self, Instructions};
+use crate::ring::{self, Instructions, Sources};
 use crate::rows::{Rows, Stopped};
 use crate::seeds::Seeds;
 use crate::side::Side;
-use crate::split::Sources;
 use crate::verifier::Verified;
 
 /// The sum of the counted sites' commitments.
@@ -37,8 +36,8 @@ pub struct Total {
     offsets: Vec<Scalar>,
     /// For each part, the sum of the sites' proven bounds on its norm.
     bounds: Vec<u128>,
-    /// If the layout has ring rows, this has all the commitments.
-    ring: Option<Box<ring::Total>>,
+    /// If the layout has ring rows, this has all the commitments: those to the bands, and those to the rest.
+    ring: Option<Box<(ring::Total, Total)>>,
 }
 
 /// Why an upload cannot be added. Each is the caller's mistake.
@@ -107,7 +106,7 @@ impl Total {
     pub fn of_rows(layout: &Layout, context: [u8; 32], range: Range<usize>) -> Self {
         let ring = layout.split().map(|split| {
             let rest = Self::of_rows(&split.rest, context, split.rest_in(layout, &range));
-            ring::Total::of_bands(&split.bands, split.bands_in(layout, &range), rest, context).into()
+            (ring::Total::of_bands(&split.bands, split.bands_in(layout, &range), context), rest).into()
         });
         let len = if ring.is_some() { 0 } else { range.len() };
         let (rows, bounds) = (vec![Point::default(); len], vec![0; layout.parts().len()]);
@@ -137,8 +136,12 @@ impl Total {
         {
             return Err(AddError::OtherRound);
         }
-        if let Some((total, of_upload)) = self.ring.as_mut().zip(upload.ring.as_ref()) {
-            total.add(of_upload)?;
+        if let Some(((bands, rest), of_upload)) = self.ring.as_deref_mut().zip(upload.ring.as_ref()) {
+            // An upload that is refused must change nothing.
+            let mut new_bands = bands.clone();
+            new_bands.add(of_upload).ok_or(AddError::OtherRound)?;
+            rest.add(&of_upload.rest)?;
+            *bands = new_bands;
             self.sites.insert(upload.ring_index, upload.digest);
             return Ok(());
         }
@@ -172,7 +175,8 @@ impl Total {
         self.sites.extend(other.sites);
         self.rows.iter_mut().zip(other.rows).for_each(|(sum, row)| *sum += row);
         self.bounds.iter_mut().zip(other.bounds).for_each(|(sum, bound)| *sum += bound);
-        self.ring = self.ring.zip(other.ring).map(|(one, other)| one.and(*other).into());
+        self.ring =
+            self.ring.zip(other.ring).map(|(one, other)| (one.0.and(other.0), one.1.and(other.1)).into());
         self
     }
 
@@ -221,7 +225,7 @@ impl Total {
     }
 
     /// Whether these are seeds of this round, one set for each counted site.
-    pub(crate) fn is_opened_by(&self, opened: &[Seeds]) -> bool {
+    fn is_opened_by(&self, opened: &[Seeds]) -> bool {
         let mut sites = Vec::from_iter(opened.iter().map(|seeds| seeds.ring_index));
         sites.sort_unstable();
         sites.iter().eq(self.sites.keys()) && opened.iter().all(|seeds| seeds.context == self.context)
@@ -229,7 +233,7 @@ impl Total {
 
     fn check_with_ring_rows(
         &self,
-        ring: &ring::Total,
+        (ring, of_rest): &(ring::Total, Total),
         rows: &Range<usize>,
         words: &Watched,
         opened: &[Seeds],
@@ -245,7 +249,7 @@ impl Total {
             ring::SumError::Stopped(stopped) => stopped.into(),
         })?;
         let rest = split.rest_in(&self.layout, rows);
-        if rest.is_empty() || search::all_open(ring.rest(), rest, &sources, opened, rng)? {
+        if rest.is_empty() || search::all_open(of_rest, rest, &sources, opened, rng)? {
             Ok(())
         } else {
             Err(failed)

@@ -8,7 +8,7 @@ use super::cheat::{Lie, forge, plain_proof, scalar};
 use super::round::*;
 use crate::group::{Point, Scalar, decode_points};
 use crate::norm::{self, Witness};
-use crate::prover::{Proofs, Secrets};
+use crate::row_prover::{Proofs, Secrets};
 use crate::transcript::Writer;
 use crate::*;
 

@@ -4,7 +4,7 @@ use super::round::{rng, seeds, upload};
 use crate::group::{Blinder, Point, Scalar, bases, powers, public_sum, random_scalars};
 use crate::math::TESTS;
 use crate::norm::pairs;
-use crate::prover::{Proofs, Secrets};
+use crate::row_prover::{Proofs, Secrets};
 use crate::transcript::Writer;
 use crate::*;
 

@@ -9,7 +9,7 @@ use super::round::*;
 use crate::group::{Blinder, Point, Scalar, decode_points, public_row};
 use crate::noise_signs::NoiseSigns;
 use crate::norm::{self, Witness};
-use crate::prover::{Proofs, Secrets};
+use crate::row_prover::{Proofs, Secrets};
 use crate::transcript::Writer;
 use crate::*;
 

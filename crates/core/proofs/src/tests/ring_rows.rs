@@ -134,6 +134,20 @@ fn the_first_pass_checks_the_size_reports_without_any_self_seed() {
 }
 
 #[test]
+fn a_total_takes_each_site_once_and_is_checked_only_with_the_seeds_of_its_own_sites_and_round() {
+    let (mut total, opened) = (HONEST.total(), HONEST.all_opened());
+    let verified = HONEST.upload(1).verify().unwrap();
+    assert_eq!(total.add(&verified), Err(AddError::Twice(1)));
+    assert_eq!(Total::new(HONEST.layout(), [4; 32]).add(&verified), Err(AddError::OtherRound));
+    let check = |opened: &[Seeds]| total.check(0..64, HONEST.unmasked(), opened, &mut rng(1)).err();
+    assert_eq!(check(&opened), None);
+    for first in [vec![], vec![seeds(0), seeds(ABSENT)], vec![Seeds::new([4; 32], 0).with_self_mask([0; 16])]]
+    {
+        assert_eq!(check(&[&first, &opened[1..]].concat()), Some(SumError::WrongSeeds));
+    }
+}
+
+#[test]
 fn a_bit_that_flips_after_the_check_is_not_saved() {
     let (total, words) = (HONEST.total(), HONEST.unmasked());
     for index in [70, 132] {

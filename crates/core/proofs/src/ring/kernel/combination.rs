@@ -11,7 +11,7 @@ use rand::{CryptoRng, RngExt};
 
 use super::Line;
 use super::fold::{Sums, TOGETHER, add_up};
-use crate::ring::layout::{COLUMNS, DEGREE, LANES, LINES, STEPS};
+use crate::bands::{COLUMNS, DEGREE, LANES, LINES, STEPS};
 
 /// The result is cut into signed digits of this many bits. A factor's limbs have twice as many.
 pub(crate) const DIGIT_BITS: u32 = 11;

@@ -10,7 +10,7 @@ use fearless_simd_macros::simd;
 
 use super::Line;
 use super::vectors::{ORIGIN, floats, from_origin};
-use crate::ring::layout::COLUMNS;
+use crate::bands::COLUMNS;
 
 /// [`Wide::from_limbs`] takes the same.
 pub(crate) const LIMB_BITS: usize = 23;

@@ -11,7 +11,7 @@ use fearless_simd_macros::simd;
 
 use super::transform::{Complex, Number, POINTS, ROOTS, backward, forward, outer};
 use super::{Line, TileBuffer, signed_digit};
-use crate::ring::layout::{DEGREE, LANES, LINES, TILE};
+use crate::bands::{DEGREE, LANES, LINES, TILE};
 
 /// The transforms of the limbs of some blocks of a key.
 pub(crate) struct Spectra {

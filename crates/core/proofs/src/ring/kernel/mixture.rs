@@ -7,7 +7,7 @@ use fearless_simd_macros::simd;
 
 use super::Line;
 use super::transform::{Complex, POINTS, ROOTS, backward, outer};
-use crate::ring::layout::{DEGREE, LANES, LINES, STEPS};
+use crate::bands::{DEGREE, LANES, LINES, STEPS};
 
 pub(crate) struct Mixer<S: Simd> {
     /// The challenges' transforms, by band and part.

@@ -5,7 +5,7 @@ use fearless_simd_macros::simd;
 
 use super::Line;
 use super::vectors::{ORIGIN, floats, from_origin};
-use crate::ring::layout::COLUMNS;
+use crate::bands::COLUMNS;
 
 /// Lines that are multiplied together, so that their sums stay in registers.
 const PANEL: usize = 4;

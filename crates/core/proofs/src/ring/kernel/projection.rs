@@ -11,7 +11,7 @@ use fearless_simd::prelude::*;
 use fearless_simd_macros::simd;
 
 use super::Line;
-use crate::ring::layout::{COLUMNS, LINES};
+use crate::bands::{COLUMNS, LINES};
 
 /// The lines whose sums are tabled together.
 const GROUP: usize = 4;

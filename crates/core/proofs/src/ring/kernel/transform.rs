@@ -13,7 +13,7 @@ use fearless_simd::prelude::*;
 use fearless_simd_macros::simd;
 
 use super::vectors::{Line, ORIGIN, floats, from_origin};
-use crate::ring::layout::LANES;
+use crate::bands::LANES;
 
 /// The complex numbers in one transform.
 pub(super) const POINTS: usize = 32;

@@ -5,7 +5,8 @@ use bytemuck::{Pod, Zeroable};
 use fearless_simd::prelude::*;
 use fearless_simd_macros::simd;
 
-use crate::ring::layout::{COLUMNS, LINES, Tile, Values};
+use crate::bands::{COLUMNS, LINES, Tile};
+use crate::ring::values::Values;
 
 /// One integer for each column of a band. The kernels take magnitudes of up to 2^23.
 #[derive(Clone, Copy, Pod, Zeroable)]

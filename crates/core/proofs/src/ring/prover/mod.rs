@@ -14,12 +14,13 @@ use rand::CryptoRng;
 use rayon::prelude::*;
 use zeroize::Zeroizing;
 
-use crate::prover::RowProver;
 use crate::ring::kernel::Instructions;
 use crate::ring::kernel::hash::Spectra;
 use crate::ring::key::{Key, hash_bits, provers_limb_bits};
-use crate::ring::layout::Values;
+use crate::row_prover::RowProver;
+
 use crate::ring::statement::Statement;
+use crate::ring::values::Values;
 use crate::ring::verifier::{Upload, share_digest};
 
 /// All the randomness of one upload's proof. Two proofs from it would reveal the update, so proving consumes it.

@@ -8,7 +8,7 @@ use crate::parts::{Committer, Point};
 use rand::{CryptoRng, RngExt};
 use zeroize::Zeroizing;
 
-use crate::ring::layout::{DEGREE, LANES};
+use crate::bands::{DEGREE, LANES};
 
 /// A random row for each of eight rows, with its `<row, G>`.
 pub(super) struct Offsets {

@@ -6,6 +6,7 @@ use crate::parts::{Scalar, Wide, dot, in_ranges, powers};
 use bytemuck::Zeroable;
 use fearless_simd::{Simd, dispatch};
 
+use crate::bands::{DEGREE, LINES, Layout, TILE, Tile};
 use crate::ring::folds::ARITY;
 use crate::ring::kernel::fold::{Factors, LIMB_BITS, LIMBS, fold_to_limbs, fold_to_scalars};
 use crate::ring::kernel::hash::{Hasher, Spectra};
@@ -13,7 +14,7 @@ use crate::ring::kernel::mixture::Mixer;
 use crate::ring::kernel::products::Products;
 use crate::ring::kernel::projection::{Choices, Projection};
 use crate::ring::kernel::{Instructions, Line, TileBuffer};
-use crate::ring::layout::{DEGREE, LINES, Layout, TILE, Tile, Values};
+use crate::ring::values::Values;
 
 /// A site's values, which are read from their source again for every pass.
 #[derive(Clone, Copy)]

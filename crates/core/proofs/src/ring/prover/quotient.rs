@@ -6,11 +6,11 @@
 use crate::parts::in_ranges;
 use fearless_simd::Simd;
 
+use crate::bands::{DEGREE, LANES, LINES, Layout, TILE};
 use crate::ring::kernel::hash::{Hasher, Spectra};
 use crate::ring::kernel::mixture::upper_half;
 use crate::ring::kernel::{Line, TileBuffer, signed_digit};
 use crate::ring::key::{Key, mixture_bits, provers_limb_bits};
-use crate::ring::layout::{DEGREE, LANES, LINES, Layout, TILE};
 
 const HALF: usize = DEGREE / 2;
 /// Each half of the mixture is cut into this many limbs, which are the rows of one band.

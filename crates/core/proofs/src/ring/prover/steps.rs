@@ -13,11 +13,11 @@ use rand::CryptoRng;
 use super::offsets::Offsets;
 use super::passes::{Hashed, Matrix, Projected};
 use super::quotient::quotient;
+use crate::bands::{COLUMNS, DEGREE, LANES, LINES, Layout, STEPS, TILES_IN_VECTOR};
 use crate::ring::combine::combined;
 use crate::ring::folds::{ARITY, Cells, PAIRS, later_folds};
 use crate::ring::kernel::hash::Spectra;
 use crate::ring::key::{Key, mixture_bits, mixture_limit};
-use crate::ring::layout::{COLUMNS, DEGREE, LANES, LINES, Layout, STEPS, TILES_IN_VECTOR};
 use crate::ring::opening::{Mask, Secret};
 use crate::ring::relations::Public;
 

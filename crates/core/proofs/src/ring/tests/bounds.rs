@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use crate::{self as proofs, FalseProof, Limits, MAX_LIMIT, ProveError, Seeds, Stopped};
 
 use super::round::*;
+use crate::bands::{DEGREE, LANES, LINES, STEPS, TILE};
 use crate::ring::key::{Key, provers_limb_bits};
-use crate::ring::layout::{DEGREE, LANES, LINES, STEPS, TILE};
 use crate::ring::*;
 
 #[test]

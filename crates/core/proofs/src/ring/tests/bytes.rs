@@ -12,8 +12,8 @@ use rayon::prelude::*;
 use wardround_fuzz::{Shape, fuzz};
 
 use super::round::*;
+use crate::bands::DEGREE;
 use crate::ring::key::Key;
-use crate::ring::layout::DEGREE;
 use crate::ring::*;
 
 /// Randomness that no new release of a library can change.

@@ -5,16 +5,16 @@ use std::collections::BTreeMap;
 
 use crate::parts::norm::{self, Pad, pairs};
 use crate::parts::{Blinder, OwnShare, Point, Scalar, Share, TESTS, Wide, Writer, bases, dot, public_sum};
-use crate::prover::RowProver;
+use crate::row_prover::RowProver;
 use crate::{Engine, Proven, Row, Seeds};
 use rand::rngs::StdRng;
 
 use super::round::{CONTEXT, rng, seeds, upload};
+use crate::bands::{COLUMNS, DEGREE, LANES, LINES, Layout, STEPS, TILES_IN_VECTOR};
 use crate::ring::Statement;
 use crate::ring::combine::combined;
 use crate::ring::folds::{ARITY, Cells, later_folds};
 use crate::ring::key::{Key, mixture_limit};
-use crate::ring::layout::{COLUMNS, DEGREE, LANES, LINES, Layout, STEPS, TILES_IN_VECTOR};
 use crate::ring::opening::{Mask, Secret};
 use crate::ring::relations::Public;
 use crate::ring::verifier::share_digest;

@@ -5,7 +5,7 @@ use crate::{self as proofs, FalseProof, Proven};
 
 use super::cheat::{Entry, Lie, forge, scalar};
 use super::round::*;
-use crate::ring::layout::{COLUMNS, LANES, STEPS, TILE};
+use crate::bands::{COLUMNS, LANES, STEPS, TILE};
 use crate::ring::*;
 
 /// Six bands, so that there is one fold across them. The first two tiles are full.

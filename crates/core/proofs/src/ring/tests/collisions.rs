@@ -8,17 +8,17 @@ use crate::parts::norm::{self, Pad, Shape, pairs};
 use crate::parts::{
     Blinder, OwnShare, Point, Projector, Scalar, Share, TESTS, Wide, Writer, bases, dot, fold, public_sum,
 };
-use crate::prover::RowProver;
+use crate::row_prover::RowProver;
 use crate::{Engine, FalseProof, Proven, Row, Seeds};
 use rand::rngs::StdRng;
 
 use super::cheat::scalar;
 use super::knapsack;
 use super::round::*;
+use crate::bands::{COLUMNS, DEGREE, LANES, LINES, STEPS};
 use crate::ring::combine::combined;
 use crate::ring::folds::{ARITY, Cells};
 use crate::ring::key::{Key, mixture_limit};
-use crate::ring::layout::{COLUMNS, DEGREE, LANES, LINES, STEPS};
 use crate::ring::opening::{Mask, Secret};
 use crate::ring::relations::Public;
 use crate::ring::verifier::share_digest;

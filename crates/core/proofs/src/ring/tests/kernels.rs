@@ -6,6 +6,7 @@ use rand::RngExt;
 
 use super::layout::of_size;
 use super::round::*;
+use crate::bands::{COLUMNS, DEGREE, LANES, LINES};
 use crate::ring::kernel::combination::{Combination, DIGIT_BITS, DIGIT_TILES, Factor};
 use crate::ring::kernel::fold::{Factors, LIMB_BITS, LIMBS, fold_to_limbs, fold_to_scalars};
 use crate::ring::kernel::hash::{Hasher, Spectra};
@@ -13,7 +14,6 @@ use crate::ring::kernel::products::Products;
 use crate::ring::kernel::projection::{Choices, Projection};
 use crate::ring::kernel::{Instructions, Line};
 use crate::ring::key::{Key, provers_limb_bits};
-use crate::ring::layout::{COLUMNS, DEGREE, LANES, LINES};
 use crate::ring::sum::{EXACT_BLOCKS, EXACT_LIMB_BITS};
 
 const LEAST: i32 = -1 << 23;

@@ -3,9 +3,9 @@
 use rand::RngExt;
 
 use super::round::*;
+use crate::bands::LayoutError;
+use crate::bands::{DEGREE, TILE};
 use crate::ring::key::{bits_of, hash_bits, key_bits, mixture_bits, mixture_limit, provers_limb_bits};
-use crate::ring::layout::LayoutError;
-use crate::ring::layout::{DEGREE, TILE};
 use crate::ring::*;
 
 pub fn of_size(bits: u32, value_bits: u8) -> Layout {

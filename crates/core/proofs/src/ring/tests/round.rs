@@ -66,8 +66,7 @@ pub fn prepare(statement: &Statement) -> Prover {
 
 /// The total of no sites.
 pub fn empty_total(statement: &Statement) -> Total {
-    let (layout, rest) = (statement.layout(), proofs::Total::new(statement.rest().layout(), CONTEXT));
-    Total::of_bands(layout, 0..layout.bands(), rest, CONTEXT)
+    Total::of_bands(statement.layout(), 0..statement.layout().bands(), CONTEXT)
 }
 
 pub fn prove_with(

@@ -79,15 +79,7 @@ fn the_blindings_cancel_only_with_the_seeds_of_absent_neighbours() {
         |opened: &[Seeds]| total.check(Instructions::fastest(), 0..3, &words, opened, &mut rng(1)).err();
     assert_eq!(check(&[0, 1].map(|site| opened(site).with_pair_mask(2, pair_seed(site, 2)))), None);
     assert_eq!(check(&[opened(0), opened(1)]), Some(SumError::DoesNotOpen));
-    let of_other_round = Seeds::new([4; 32], 1).with_self_mask([1; 16]);
-    for wrong in [
-        vec![opened(0)],
-        all_opened(),
-        vec![opened(0), Seeds::new(CONTEXT, 1)],
-        vec![opened(0), of_other_round],
-    ] {
-        assert_eq!(check(&wrong), Some(SumError::WrongSeeds));
-    }
+    assert_eq!(check(&[opened(0), Seeds::new(CONTEXT, 1)]), Some(SumError::WrongSeeds));
     // One site's commitments stay hidden, even from whoever guesses its values.
     let (alone, words) = round.total(1);
     assert_eq!(

@@ -5,14 +5,9 @@
 //! length and a check's time grow with the length of a row.
 
 use std::ops::Range;
-use std::sync::Mutex;
 
-use zeroize::Zeroizing;
-
-use crate::layout::{Layout, Row, Run};
-use crate::ring::{self, Piece, TILE};
-use crate::rows::{Rows, Stopped};
-use crate::statement::Statement;
+use super::{Layout, Run};
+use crate::bands::{self, Piece, TILE};
 
 /// A site's own values may have this many more bits than their words, since those of several sites can cancel in the sum.
 /// They have at most 24 bits, so the widest words leave them less.
@@ -22,7 +17,7 @@ const SPARE_BITS: u8 = 2;
 pub(crate) struct Split {
     /// How many runs are in ring rows.
     pub runs: usize,
-    pub bands: ring::Layout,
+    pub bands: bands::Layout,
     pub rest: Layout,
 }
 
@@ -36,13 +31,13 @@ impl Split {
         {
             return None;
         }
-        let longest = u64::from(ring::Layout::MAX_PIECE);
+        let longest = u64::from(bands::Layout::MAX_PIECE);
         let pieces = narrow.iter().flat_map(|&Run { values, weight, .. }| {
             let piece = move |first: u64| Piece { values: longest.min(values - first) as u32, weight };
             (0..values).step_by(longest as usize).map(piece)
         });
         let value_bits = word_bits.saturating_add(SPARE_BITS).clamp(8, 24);
-        let bands = ring::Layout::new(&Vec::from_iter(pieces), word_bits, value_bits).ok()?;
+        let bands = bands::Layout::new(&Vec::from_iter(pieces), word_bits, value_bits).ok()?;
         let rest = Layout::new(&[&[others.to_vec()], &parts[1..]].concat(), classes).ok()?;
         (rest.columns() <= TILE).then_some(Self { runs, bands, rest })
     }
@@ -67,60 +62,5 @@ impl Split {
             false => self.rest.row_count(),
         };
         first_from(rows.start)..first_from(rows.end)
-    }
-}
-
-impl Statement {
-    /// The same statement as ring rows take it, if its layout has any.
-    pub(crate) fn in_ring_rows(&self) -> Option<ring::Statement> {
-        let split = self.layout().split()?;
-        let rest = Statement::new(&split.rest, self.limits().clone()).expect("it has the same parts");
-        Some(ring::Statement::new(&split.bands, &rest))
-    }
-}
-
-/// The rows of a whole layout, read as the tiles of its bands and as the rows of its rest.
-pub(crate) struct Sources<'a> {
-    whole: &'a Layout,
-    rows: &'a dyn Rows,
-    /// The row that each thread has read last, by its index. The rest's next rows are most likely in it too.
-    last_read: Vec<Mutex<Option<LastRead>>>,
-}
-
-type LastRead = (usize, Zeroizing<Vec<i64>>);
-
-impl<'a> Sources<'a> {
-    pub fn new(whole: &'a Layout, rows: &'a dyn Rows) -> Self {
-        Self { whole, rows, last_read: (0..rayon::current_num_threads()).map(|_| Mutex::default()).collect() }
-    }
-}
-
-impl ring::Values for Sources<'_> {
-    fn read(&self, first: u64, values: &mut [i32]) -> Result<(), Stopped> {
-        self.rows.read_narrow(&self.whole.row(self.whole.row_at(first)), values)
-    }
-}
-
-impl Rows for Sources<'_> {
-    fn read(&self, of_rest: &Row, values: &mut [i64]) -> Result<(), Stopped> {
-        let first = of_rest.first_value + self.whole.split().ok_or(Stopped)?.bands.values();
-        let row = self.whole.row(self.whole.row_at(first));
-        if row.len == of_rest.len {
-            return self.rows.read(&row, values);
-        }
-        // The lock is not held while the source works, which may run other jobs on this thread.
-        let slot = &self.last_read[rayon::current_thread_index().unwrap_or(0) % self.last_read.len()];
-        let last = slot.lock().map_err(|_| Stopped)?.take();
-        let all = match last.filter(|(index, _)| *index == row.index) {
-            Some((_, all)) => all,
-            None => {
-                let mut all = Zeroizing::new(vec![0; row.len]);
-                self.rows.read(&row, &mut all)?;
-                all
-            }
-        };
-        values.copy_from_slice(&all[(first - row.first_value) as usize..][..of_rest.len]);
-        *slot.lock().map_err(|_| Stopped)? = Some((row.index, all));
-        Ok(())
     }
 }

@@ -1,13 +1,15 @@
 //! How an upload's integers are cut into rows. Every site of a round has the same layout.
 
+mod split;
+
 use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use self::split::Split;
+use crate::bands::TILE;
 use crate::hash::Label;
-use crate::ring::TILE;
-use crate::split::Split;
 
 /// Consecutive values that share a word width and a weight. A run begins a new row, so tensors that are alike should
 /// share one.

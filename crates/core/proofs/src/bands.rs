@@ -1,10 +1,9 @@
-//! How an upload's narrow values are cut into tiles, bands and rows. Every site of a round has the same layout.
+//! How an upload's narrow values are cut into the tiles, bands and rows of [ring rows](crate::ring). Every site of a round has the same layout.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::Stopped;
-use crate::parts::Label;
+use crate::hash::Label;
 
 /// The rows of a band. Consecutive values go to different rows, so that each row has a vector lane of its own.
 pub(crate) const LANES: usize = 8;
@@ -42,12 +41,6 @@ pub struct Layout {
     values: u64,
     blocks: usize,
     tiles: Arc<[Tile]>,
-}
-
-/// A source of integers. It is asked for each several times, from many threads, and must always give the same.
-pub trait Values: Sync {
-    /// Writes the values from index `first` on, counted through all pieces. They have one weight, and are at most 16,384.
-    fn read(&self, first: u64, values: &mut [i32]) -> Result<(), Stopped>;
 }
 
 /// Why there is no such layout.
@@ -152,20 +145,6 @@ impl Layout {
     /// `N²`, the most that the squares of an honest site's values add up to without their weights.
     pub(crate) fn most_squares(&self) -> u128 {
         u128::from(self.values) << (2 * self.value_bits() - 2)
-    }
-}
-
-/// All the values of an upload, in order.
-impl Values for Vec<i32> {
-    fn read(&self, first: u64, values: &mut [i32]) -> Result<(), Stopped> {
-        values.copy_from_slice(&self[first as usize..][..values.len()]);
-        Ok(())
-    }
-}
-
-impl<F: Fn(u64, &mut [i32]) -> Result<(), Stopped> + Sync> Values for F {
-    fn read(&self, first: u64, values: &mut [i32]) -> Result<(), Stopped> {
-        self(first, values)
     }
 }
 
