@@ -7,10 +7,12 @@ use wardround_plan::{ClipNorm, PRECISIONS, Plan, Terms, Weights};
 use wardround_proofs::{Layout, LayoutError, Limits, Statement};
 use wardround_words::Width;
 
-use crate::error::EncodingError;
-use crate::grid::{DIGIT_BITS, Grids, LARGEST_NORM, Role};
-use crate::placement::{MOST_SUMS, Part, Placement};
+use crate::error::{EncodingError, MOST_SUMS};
+use crate::grid::{Grids, LARGEST_NORM};
+use crate::placement::{Part, Placement};
+use crate::role::Role;
 use crate::room::Room;
+use crate::rounding::DIGIT_BITS;
 use crate::turning::{Cut, Rotation};
 
 /// How one round's updates become integers. The coordinator and every site derive the same one.

@@ -1,9 +1,10 @@
 //! Why a round has no encoding, and why a site cannot encode its update.
 
 use wardround_plan::{MAX_SITES, Weights};
-use wardround_proofs::LayoutError;
+use wardround_proofs::{Layout, LayoutError};
 
-use crate::placement::MOST_SUMS;
+/// The most named sums. The three other parts must always have room, since a later plan may need further digits.
+pub(crate) const MOST_SUMS: usize = Layout::MAX_PARTS - 3;
 
 /// Why there is no such encoding. Every cause is public, so a site that refuses tells nothing of its update.
 #[derive(Debug, PartialEq, thiserror::Error)]

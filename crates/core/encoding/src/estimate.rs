@@ -2,7 +2,7 @@
 
 use wardround_plan::{Clipping, LIFT, Levels, Median, Plan, Size, Terms, Words};
 
-use crate::grid::{Role, roles};
+use crate::role::{Role, roles};
 use crate::turning::Cut;
 use crate::{budget, compact};
 

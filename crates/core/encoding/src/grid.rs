@@ -6,17 +6,13 @@ use wardround_words::Width;
 
 use crate::budget::{self, error_in_units};
 use crate::floats::power_of_two_in;
+use crate::role::{Role, roles};
 use crate::room::Room;
+use crate::rounding::DIGIT_BITS;
 use crate::turning::{Cut, Piece, WEIGHT_ROUNDING, Wishes, weight_of};
-
-/// Each further digit of a value is this many bits finer than the one before.
-pub(crate) const DIGIT_BITS: i32 = 32;
 
 /// The most that the norms of a cohort's weighted integers add up to. A proof takes `2^62`, and a word of 64 bits holds it.
 pub(crate) const LARGEST_NORM: f64 = 0.999 * power_of_two(62);
-
-/// The most values of a tensor that has 64 bits in any model. The norm of so few swings too widely to be forecast.
-const SMALL_TENSOR: usize = 1024;
 
 /// The most further digits of a tensor that has pieces. A hostile site can call for them in any idle tensor.
 const MOST_DIGITS_OF_PIECES: usize = 2;
@@ -47,25 +43,6 @@ pub(crate) struct Grid {
     pub width: Width,
     /// The width of an honest site's true integers.
     pub true_width: Width,
-}
-
-/// What an array is to the plan.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Role {
-    /// A large tensor. It has no integers of its own, since its pieces have them.
-    Turned,
-    /// A piece in the attempt's width, with a unit that suits its planned level.
-    NarrowPiece,
-    /// A piece in 64 bits, with the finest unit.
-    WidePiece,
-    /// It has 64 bits and the finest unit.
-    Wide,
-    /// An integer tensor. All of those share one bound.
-    Counter,
-    /// An integer tensor that may not change, an empty one, or a piece without words. It is not sent.
-    Fixed,
-    /// A named sum, which has a bound of its own.
-    Sum,
 }
 
 /// The grids of all tensors, then of all named sums, and then of all pieces, with what the proof of the whole update's norm needs.
@@ -151,40 +128,9 @@ impl Grid {
     }
 }
 
-impl Role {
-    /// Whether its integers count in the norm of a whole update.
-    pub fn is_real(self) -> bool {
-        matches!(self, Self::NarrowPiece | Self::WidePiece | Self::Wide)
-    }
-}
-
 /// What 1 in a value's digit with this index is worth, in lifted units. The first digit has the index 0.
 pub(crate) fn place_of_digit(index: usize) -> f64 {
     power_of_two(512 - DIGIT_BITS * index as i32)
-}
-
-/// The smallest tensors are wide too, up to half of a small model together. That costs about as many bytes as the proof, and a
-/// head that only some hospitals train cannot be forecast.
-pub(crate) fn roles(terms: &Terms) -> Vec<Role> {
-    let values: usize = terms.tensors.iter().map(|tensor| tensor.len).sum();
-    let role = |(tensor, extent): (usize, &Extent)| match extent {
-        _ if extent.is_fixed() || extent.len == 0 => Role::Fixed,
-        _ if !extent.is_real() => Role::Counter,
-        _ if values <= terms.small_model || extent.len <= SMALL_TENSOR => Role::Wide,
-        _ if terms.exact_tensors.binary_search(&tensor).is_ok() => Role::Wide,
-        _ => Role::Turned,
-    };
-    let mut roles = Vec::from_iter(terms.tensors.iter().enumerate().map(role));
-    let mut smallest_first = Vec::from_iter((0..roles.len()).filter(|&tensor| roles[tensor] == Role::Turned));
-    smallest_first.sort_by_key(|&tensor| terms.tensors[tensor].len);
-    let mut wide = 0;
-    for tensor in smallest_first {
-        wide += terms.tensors[tensor].len;
-        if wide <= terms.small_model / 2 {
-            roles[tensor] = Role::Wide;
-        }
-    }
-    roles
 }
 
 struct Round<'a> {

@@ -13,7 +13,9 @@ use wardround_plan::classes::TOP_CLASS;
 use wardround_proofs::{Layout, LayoutError, Row, Rows, Run, Stopped};
 use wardround_words::{Width, Words};
 
-use crate::grid::{DIGIT_BITS, Grid, Role};
+use crate::grid::Grid;
+use crate::role::Role;
+use crate::rounding::DIGIT_BITS;
 
 /// The width of a row's words.
 pub fn width_of(row: &Row) -> Width {
@@ -36,9 +38,6 @@ pub fn words_of(source: &dyn Rows, row: &Row) -> Result<Words, Stopped> {
 pub fn bytes_of(layout: &Layout) -> u64 {
     layout.rows().map(|row| width_of(&row).bytes(row.len) as u64).sum()
 }
-
-/// The most named sums. The three other parts must always have room, since a later plan may need further digits.
-pub(crate) const MOST_SUMS: usize = Layout::MAX_PARTS - 3;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Placement {

@@ -10,11 +10,13 @@ use wardround_words::Stream;
 use zeroize::Zeroizing;
 
 use crate::floats::{centred, greater, lesser, nearest};
-use crate::grid::DIGIT_BITS;
 use crate::noise::Noise;
 
 /// A secret random word, in little-endian bytes.
 pub type Random = [u8; 4];
+
+/// Each further digit of a value is this many bits finer than the one before.
+pub(crate) const DIGIT_BITS: i32 = 32;
 
 const BASE: f64 = power_of_two(DIGIT_BITS);
 

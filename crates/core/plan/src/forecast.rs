@@ -1,51 +1,30 @@
-//! The plan that sites are sent, and what the ledger keeps in order to make the next one.
-
-use std::fmt;
+//! What the ledger keeps in order to make the next plan, and how it chooses the words from what the last attempts have shown.
 
 use serde::{Deserialize, Serialize};
 
 use crate::classes::Class;
 use crate::clipping::Clipping;
-use crate::planner::Planner;
-use crate::size::Size;
+use crate::plan::{Levels, Plan, Words};
+use crate::size::{Size, power_of_two};
 
-/// How a round's updates are clipped, and what its sum is expected to need. With the cohort, it gives each tensor its units
-/// and its word width. The default is the plan of a first round.
-///
-/// Sites take it from a coordinator that they do not trust. So it must be bound into the masks, every value is valid, and
-/// none allows more than the charter does.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Plan {
-    pub clipping: Clipping,
-    pub words: Words,
-    /// How many further digits each tensor has. Those past the end of the list have none.
-    pub digits: Vec<u8>,
-    /// The seed by which the pieces are turned. It is the hash of the model that was trained on, and a site takes no other.
-    pub rotation: [u8; 32],
-}
+/// After so many misfits in one version, the words are wide.
+const MOST_MISFITS: u8 = 3;
 
-/// What an attempt sends of the large tensors' pieces, beside their samples.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Words {
-    /// No words. The attempt only measures the levels, unless no piece has moved.
-    #[default]
-    Samples,
-    /// Words for just these levels, which the same updates have shown.
-    Shown(Levels),
-    /// Words with room for levels that differ from these by a factor of about two.
-    Forecast(Levels),
-    /// Words of 64 bits in the finest unit, which cannot wrap.
-    Wide,
-}
+/// The forecast is used while it has suited the last version, and missed fewer than so many of the last eight.
+const TOO_MANY_MISSES: u32 = 2;
 
-/// What a sum has shown.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Levels {
-    /// The level of each piece of the mean, which is its root mean square. Those past the end of the list are zero.
-    pub pieces: Vec<Size>,
-    /// By how many bits the units must be finer, for the server's optimizer or for sites that are not counted.
-    pub extra_bits: u8,
-}
+/// The second step is planned at this many times the first. A warm-up doubles it, and the words then hold that too.
+const SECOND_STEP: f64 = 1.25;
+
+/// How many further versions stay wide after each need for it.
+const HOLDS: [u8; 5] = [0, 1, 3, 7, 16];
+
+/// So many narrow versions in a row shorten the next hold by one step.
+const FORGIVEN_AFTER: u8 = 16;
+
+/// For so many versions after one that needed more digits, small tensors keep those that they have. That doubles whenever
+/// the need returns, so a hostile site can buy ever fewer repeats.
+const DIGIT_VERSIONS: u8 = 8;
 
 /// All that a study has learned about its updates. The default has learned nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,27 +47,42 @@ pub struct Outliers {
     pub is_settled: bool,
 }
 
-/// Why a round is repeated.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum RepeatCause {
-    NoMedian,
-    UpdatesGrew,
-    BoundsFixed,
-    NoLevels,
-    FailedCheck,
-    Misfit,
-    NoBound,
-    Outlier,
-    /// This and the next two are only in the audit lines of releases up to 0.5.0.
-    SizeJumped,
-    Wrapped,
-    TooCoarse,
+/// What a study has learned about its sums. The default has learned nothing, and suits a restore or going back too.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Planner {
+    /// The levels of the last saved mean. An idle tensor has those of the last that moved it.
+    pub levels: Option<Levels>,
+    /// The part of the extra bits that the optimizer needs.
+    pub optimizer_bits: u8,
+    /// A bit for each of the last eight versions, which is set if the forecast missed it or would have.
+    misses: u8,
+    /// The misfits since the last saved version.
+    misfits: u8,
+    /// How long the last hold on digits was, and how much of it is left.
+    digit_versions: u8,
+    digit_versions_left: u8,
+    /// The index of the next hold among the [`HOLDS`].
+    needs: u8,
+    wide_versions_left: u8,
+    narrow_versions: u8,
 }
 
-impl Plan {
-    pub fn digits_of(&self, tensor: usize) -> usize {
-        self.digits.get(tensor).map_or(0, |&digits| digits.into())
+impl Planner {
+    /// Whether a large tensor may still get more digits in this version.
+    pub fn may_deepen(&self) -> bool {
+        self.misfits < MOST_MISFITS
+    }
+
+    /// Whether more digits have been needed lately.
+    pub fn keeps_digits(&self) -> bool {
+        self.digit_versions_left > 0
+    }
+}
+
+impl Levels {
+    fn times(&self, factor: f64, more_bits: u8) -> Self {
+        let pieces = self.pieces.iter().map(|level| Size::at_least(level.lifted() * factor)).collect();
+        Self { pieces, extra_bits: self.extra_bits.saturating_add(more_bits) }
     }
 }
 
@@ -98,22 +92,71 @@ impl Forecast {
         let outliers = Outliers { is_settled: clipping.bound.is_some(), ..Outliers::default() };
         Self { plan: Plan { clipping, ..Plan::default() }, outliers, ..Self::default() }
     }
-}
 
-impl fmt::Display for RepeatCause {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(match self {
-            Self::NoMedian => "the median size of the updates had to be measured first",
-            Self::NoBound => "an update was far larger than the others, and there was no bound yet to clip it to",
-            Self::Outlier => "an update was far larger than the others, and the bound was too wide to clip it",
-            Self::UpdatesGrew => "the updates of several sites outgrew the learned bound",
-            Self::BoundsFixed => {
-                "it would have clipped more than clip_norm allows, and a wider bound would expose a site that an \
-                 aborted sum clipped; if this goes on, have the trainers take smaller steps, and see `wardround status`"
+    /// Notes that the size reports called for another clipping bound. The samples stayed masked, and the levels will change.
+    pub fn note_new_bound(&mut self) {
+        self.go_on_with(Words::Samples);
+    }
+
+    /// Notes that narrow words did not match their commitments. They may have wrapped, or a site has cheated.
+    pub fn note_failed_check(&mut self) {
+        self.plan.words = Words::Wide;
+    }
+
+    /// Notes that the plan did not suit a sum, which has `shown` these levels.
+    pub fn note_misfit(&mut self, shown: Levels) {
+        self.planner.misfits = self.planner.misfits.saturating_add(1);
+        self.go_on_with(match self.planner.misfits {
+            1 => Words::Shown(shown),
+            // Other sites may be counted each time, and one more bit is far cheaper than wide words.
+            ..MOST_MISFITS => Words::Forecast(shown),
+            _ => Words::Wide,
+        });
+    }
+
+    /// Notes that a misfit has called for these further digits.
+    pub fn note_digits(&mut self, digits: Vec<u8>) {
+        self.plan.digits = digits;
+        self.planner.digit_versions = self.planner.digit_versions.saturating_mul(2).max(DIGIT_VERSIONS);
+        self.planner.digit_versions_left = self.planner.digit_versions;
+    }
+
+    /// Notes the `levels` of a saved mean. `has_missed` says whether the forecast missed it, or would have. While that is not
+    /// trusted, the next attempt only measures, unless the model is so small that some `room` in bits each way costs less.
+    pub fn note_saving(&mut self, levels: Levels, digits: Vec<u8>, has_missed: bool, room: u8) {
+        let planner = &mut self.planner;
+        if self.plan.words != Words::Wide {
+            planner.narrow_versions = planner.narrow_versions.saturating_add(1) % FORGIVEN_AFTER;
+            planner.needs = planner.needs.saturating_sub((planner.narrow_versions == 0).into());
+        } else if planner.wide_versions_left > 0 {
+            planner.wide_versions_left -= 1;
+        } else {
+            planner.needs = planner.needs.min(HOLDS.len() as u8 - 1);
+            planner.wide_versions_left = HOLDS[usize::from(planner.needs)];
+            (planner.needs, planner.narrow_versions) = (planner.needs + 1, 0);
+        }
+        planner.misses = planner.misses << 1 | u8::from(has_missed);
+        let has_suited = planner.levels.is_some() && !has_missed;
+        self.plan.words = match planner.wide_versions_left {
+            // A model without pieces has the same plan in every version.
+            _ if levels.pieces.is_empty() => Words::Samples,
+            1.. => Words::Wide,
+            _ if has_suited && planner.misses.count_ones() < TOO_MANY_MISSES => {
+                Words::Forecast(levels.clone())
             }
-            Self::NoLevels => "the sizes of the large tensors' steps had to be measured first",
-            Self::FailedCheck | Self::Wrapped => "a value of the sum may have been too large for its word, so all words are now wider",
-            Self::Misfit | Self::SizeJumped | Self::TooCoarse => "the step of some tensor was too large for its words, or too small for its unit",
-        })
+            _ if room > 0 => Words::Forecast(levels.times(power_of_two(room.into()), 2 * room)),
+            _ if planner.levels.is_none() => Words::Forecast(levels.times(SECOND_STEP, 0)),
+            _ => Words::Samples,
+        };
+        self.plan.digits = digits;
+        (planner.levels, planner.misfits) = (Some(levels), 0);
+        planner.digit_versions_left = planner.digit_versions_left.saturating_sub(1);
+    }
+
+    /// Once the words are wide, they stay so until a version is saved.
+    fn go_on_with(&mut self, words: Words) {
+        if self.plan.words != Words::Wide {
+            self.plan.words = words;
+        }
     }
 }

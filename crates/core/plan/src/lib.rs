@@ -6,15 +6,15 @@
 pub mod classes;
 mod clipping;
 mod forecast;
-mod planner;
+mod plan;
 mod size;
 mod tensors;
 mod terms;
 mod weights;
 
 pub use clipping::{Clipping, Median};
-pub use forecast::{Forecast, Levels, Outliers, Plan, RepeatCause, Words};
-pub use planner::Planner;
+pub use forecast::{Forecast, Outliers, Planner};
+pub use plan::{Levels, Plan, RepeatCause, Words};
 pub use size::{LIFT, PieceSize, Size, power_of_two};
 pub use tensors::Tensors;
 pub use terms::{

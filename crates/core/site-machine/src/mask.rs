@@ -16,7 +16,7 @@ use wardround_protocol::{Encoder, MetricSlot, UploadFormat, WithdrawalCause, met
 use wardround_words::Words;
 use zeroize::Zeroizing;
 
-use crate::plain::Plain;
+use crate::plain::{Plain, Trouble};
 use crate::words::Source;
 use crate::{Body, Keeping, MaskedWords};
 
@@ -184,7 +184,11 @@ impl Work {
                 let PlannedUpdate { base, plain, seed, .. } = &update;
                 let words = reporter.words(plain.trained.evaluation.as_ref());
                 let metrics = metric_row(&slot.fill(&words, plain.trained.is_blurred));
-                let prepared = plain.prepare(planned(format), base, *seed)?.prepared.clone();
+                let prepared = plain
+                    .prepare(planned(format), base, *seed)
+                    .map_err(|it| MaskError::of(it, base))?
+                    .prepared
+                    .clone();
                 let upload = planned(format).upload(update.contribution(), prepared)?;
                 // The nodes count the two lowest classes of size as idle.
                 if must_move && upload.class() <= 1 {
@@ -201,6 +205,18 @@ impl Work {
                 Ok((Integers::Noised(noised.into()), Clipped { factor: 1.0, is_outlier: false }))
             }
             Self::Unrounded { .. } => unreachable!("only a noised format is given noise"),
+        }
+    }
+}
+
+impl MaskError {
+    fn of(trouble: &Trouble, base: &Base) -> Self {
+        match trouble {
+            Trouble::Update(error @ UpdateError::WholeNumbers { tensor }) => {
+                Self::Tensor { name: base.layout().tensors()[*tensor].name.clone(), error: error.clone() }
+            }
+            Trouble::Update(error) => error.clone().into(),
+            Trouble::Unreadable(error) => io::Error::new(error.kind(), error.to_string()).into(),
         }
     }
 }

@@ -6,8 +6,6 @@ use std::{io, mem};
 use wardround_encoding::{Encoding, Prepared, UpdateError};
 use wardround_model::{Base, Change, Trained, Update};
 
-use crate::MaskError;
-
 /// What the trainer has handed over. The first attempt turns the large tensors in their own memory, so no second copy is held.
 pub(crate) struct Plain {
     /// All but its update.
@@ -22,7 +20,7 @@ pub(crate) struct Ready {
     pub prepared: Arc<Prepared>,
 }
 
-enum Trouble {
+pub(crate) enum Trouble {
     Update(UpdateError),
     Unreadable(io::Error),
 }
@@ -33,7 +31,7 @@ impl Plain {
     }
 
     /// Prepares the update, unless an earlier attempt has. It waits if one is still at it.
-    pub fn prepare(&self, encoding: &Encoding, base: &Base, seed: u32) -> Result<&Ready, MaskError> {
+    pub fn prepare(&self, encoding: &Encoding, base: &Base, seed: u32) -> Result<&Ready, &Trouble> {
         let prepare = || {
             let mut update = mem::take(&mut *self.unprepared.lock().expect("nothing panics under this lock"));
             let surveyed = encoding.survey(wardround_encoding::Trained { update: &update, base }, seed);
@@ -44,14 +42,7 @@ impl Plain {
             base.check_reads().map_err(Trouble::Unreadable)?;
             Ok(Ready { prepared: prepared.map_err(Trouble::Update)?.into(), update })
         };
-        self.ready.get_or_init(prepare).as_ref().map_err(|trouble| match trouble {
-            Trouble::Update(error @ UpdateError::WholeNumbers { tensor }) => MaskError::Tensor {
-                name: base.layout().tensors()[*tensor].name.clone(),
-                error: error.clone(),
-            },
-            Trouble::Update(error) => error.clone().into(),
-            Trouble::Unreadable(error) => io::Error::new(error.kind(), error.to_string()).into(),
-        })
+        self.ready.get_or_init(prepare).as_ref()
     }
 
     /// # Panics

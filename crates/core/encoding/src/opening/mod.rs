@@ -6,8 +6,7 @@ mod histogram;
 mod pieces;
 mod verdict;
 
-pub use decode::Decoded;
-pub(crate) use decode::Decoder;
+pub use decode::{Decoded, IdleRows};
 pub use verdict::Accepted;
 use wardround_plan::{Forecast, RepeatCause, Weights, is_lopsided};
 use wardround_proofs::Layout;

@@ -10,7 +10,8 @@ use wardround_plan::{LIFT, Levels, Plan, Size, Tensors, Words, power_of_two};
 use super::Opening;
 use super::verdict::{Finding, Need, digits_for};
 use crate::budget;
-use crate::grid::{Grid, Grids, Role};
+use crate::grid::{Grid, Grids};
+use crate::role::Role;
 
 /// Half a word must hold this many sampled levels.
 const LEAST_RANGE: f64 = 6.5;

@@ -6,7 +6,8 @@ use wardround_words::Words;
 
 use super::{Opening, Repeat};
 use crate::budget::{self, error_in_units};
-use crate::grid::{DIGIT_BITS, Role};
+use crate::role::Role;
+use crate::rounding::DIGIT_BITS;
 
 /// A tensor without pieces gets a further digit before it needs one, if its step may fall by less than this.
 const HEADROOM: f64 = 256.0;

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use wardround_plan::Terms;
 
-use crate::grid::{Role, roles};
+use crate::role::{Role, roles};
 
 pub(crate) const SHORTEST: usize = 1 << 10;
 const LONGEST: usize = 1 << 18;

@@ -4,15 +4,12 @@
 //! words will hold the sum and keep the precision. `spec/turning.md` is the specification.
 
 mod cut;
-mod hadamard;
-mod mean;
-mod rotation;
+pub(crate) mod hadamard;
+pub(crate) mod rotation;
 mod turned;
 mod units;
 
 pub use cut::{Cut, Piece};
-pub use mean::IdleRows;
-pub(crate) use mean::RUN;
 pub(crate) use rotation::Rotation;
 pub use turned::Floats;
 pub(crate) use turned::{Float, Turned};

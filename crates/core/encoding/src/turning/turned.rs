@@ -14,9 +14,9 @@ use super::cut::{Cut, Piece, SHORTEST};
 use super::hadamard::{BLOCK, Hadamard};
 use super::rotation::{Rotation, SIGNS, Signs, normalizer, signed};
 use crate::floats::peak;
+use crate::measure::Measure;
 use crate::noise::{Noise, Sizes};
 use crate::rounding::Random;
-use crate::upload::Measure;
 
 /// Each read of the model may be a system call.
 const OLD_AT_ONCE: usize = 1 << 14;

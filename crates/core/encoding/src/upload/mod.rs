@@ -7,7 +7,6 @@ mod rows;
 use std::fmt;
 use std::sync::Arc;
 
-pub(crate) use prepared::Measure;
 pub use prepared::{Prepared, Surveyed};
 use wardround_plan::classes::Class;
 use wardround_words::{Stream, Width, Words};
@@ -16,7 +15,8 @@ use zeroize::Zeroizing;
 use crate::encoding::Encoding;
 use crate::error::UpdateError;
 use crate::floats::peak;
-use crate::grid::Role;
+use crate::measure::Measure;
+use crate::role::Role;
 use crate::rounding::stream_of;
 use crate::scan::Trained;
 

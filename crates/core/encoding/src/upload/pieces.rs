@@ -5,7 +5,8 @@ use std::ops::Range;
 use multiversion::multiversion;
 
 use super::Upload;
-use crate::grid::{Grid, Role};
+use crate::grid::Grid;
+use crate::role::Role;
 use crate::rounding::{Elements, Random, round, rounded};
 use crate::turning::{Float, Floats};
 

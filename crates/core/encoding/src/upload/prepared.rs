@@ -10,8 +10,9 @@ use zeroize::Zeroizing;
 use crate::encoding::Encoding;
 use crate::error::UpdateError;
 use crate::floats::{peak, squares};
-use crate::grid::Role;
-use crate::noise::{self, Noise, Sizes};
+use crate::measure::Measure;
+use crate::noise::{self, Noise};
+use crate::role::Role;
 use crate::rounding::{Random, stream_of};
 use crate::scan::{Chunk, Trained, for_each_tensor};
 use crate::survey::Survey;
@@ -32,16 +33,6 @@ pub struct Surveyed {
 pub struct Prepared {
     pub(super) surveyed: Surveyed,
     pub(super) turned: Turned,
-}
-
-/// The sum of the squares and the largest magnitude of some values. The squares include the noise. In a slow half-precision
-/// trainer that is a good part of them, so they are what the clipping must go by.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Measure {
-    /// Those from before the noise was added.
-    pub sizes: Sizes,
-    pub squares: f64,
-    pub peak: f64,
 }
 
 impl Encoding {
@@ -109,16 +100,6 @@ impl Encoding {
                 _ => Floats::Single(values.into_iter().map(|value| value as f32).collect()),
             }
         })
-    }
-}
-
-impl Measure {
-    fn and(self, other: Self) -> Self {
-        Self {
-            sizes: self.sizes.and(other.sizes),
-            squares: self.squares + other.squares,
-            peak: self.peak.max(other.peak),
-        }
     }
 }
 

@@ -7,8 +7,8 @@ use wardround_proofs::{Row, Rows, Stopped};
 
 use super::Upload;
 use super::pieces::is_narrow;
-use crate::grid::Role;
 use crate::placement::Stretch;
+use crate::role::Role;
 use crate::rounding::{Elements, offset_of, random_words, round, round_to_digits};
 use crate::scan::{Chunk, chunks};
 

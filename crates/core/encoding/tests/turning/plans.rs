@@ -2,7 +2,7 @@
 
 use wardround_plan::Words;
 
-use crate::draws::{normal, rng, ten_sites};
+use crate::draws::{normal, rng, ten_sites, update};
 use crate::study::End::{Misfit, Saved};
 use crate::study::{Study, Training, terms};
 
@@ -19,10 +19,20 @@ fn ten_sites_send_less_than_18_or_12_bits_from_round_1_on() {
         let training = ten_sites(&study, 0, 1e-3);
         for version in 0..3 {
             let saved = study.save(&training);
-            assert_eq!(saved.attempts.len(), if version < 2 { 2 } else { 1 });
+            assert_eq!(saved.attempts.len(), if version == 0 { 2 } else { 1 });
             assert!((saved.bits as f64) < most * study.terms.tensors[0].len as f64);
         }
     }
+}
+
+#[test]
+fn a_large_models_second_step_may_be_twice_the_first_and_samples_go_first_after_a_miss() {
+    let mut study = Study::new(terms([(1 << 22) + 5000], 0.001));
+    let widths = [1e-3, 2e-3, 2e-2, 2e-2].map(|size| {
+        let training = Training::of(&study, 0, vec![(update(&study, &mut rng(0), size), 1); 3]);
+        study.save(&training).widths()
+    });
+    assert_eq!([&widths[0], &widths[1], &widths[3]], [&[None, Some(15)][..], &[Some(16)], &[None, Some(15)]]);
 }
 
 #[test]

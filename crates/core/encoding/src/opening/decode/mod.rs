@@ -1,5 +1,7 @@
 //! Turns the rows of a checked sum into the weighted mean and the named sums.
 
+mod turn_back;
+
 use std::fmt;
 use std::ops::Range;
 
@@ -7,13 +9,15 @@ use multiversion::multiversion;
 use wardround_plan::{LIFT, PieceSize, Weights, power_of_two};
 use wardround_proofs::{Layout, Row, Rows, Stopped};
 
+pub use self::turn_back::IdleRows;
+use self::turn_back::RUN;
 use super::Opening;
 use crate::encoding::Encoding;
 use crate::floats::{greater, lesser, peak, squares};
-use crate::grid::{DIGIT_BITS, Role};
 use crate::mean::Mean;
 use crate::placement::{Reader, Stretch};
-use crate::turning::{IdleRows, RUN};
+use crate::role::Role;
+use crate::rounding::DIGIT_BITS;
 
 /// A whole sum, decoded.
 #[derive(Clone, PartialEq)]
@@ -128,14 +132,14 @@ impl Encoding {
     }
 }
 
-pub(crate) struct Decoder<'a> {
-    pub encoding: &'a Encoding,
-    pub sum: &'a dyn Rows,
+struct Decoder<'a> {
+    encoding: &'a Encoding,
+    sum: &'a dyn Rows,
     /// The number of sites in the sum, if its values are to be held within their limits.
-    pub sites: Option<u32>,
+    sites: Option<u32>,
     /// Their share of the cohort's weight.
-    pub share: f64,
-    pub idle_rows: IdleRows,
+    share: f64,
+    idle_rows: IdleRows,
 }
 
 impl Mean for Decoder<'_> {
@@ -214,7 +218,7 @@ impl Decoder<'_> {
 
     /// Adds the further digits to an array's `values` from the index `first` on, in which 1 unit is `lift`. The larger digits
     /// are added first, so that a carry cancels exactly.
-    pub(crate) fn add_further_digits(
+    fn add_further_digits(
         &self,
         reader: &mut Reader,
         array: usize,

@@ -6,18 +6,18 @@ use multiversion::multiversion;
 use wardround_plan::{LIFT, PieceSize};
 use wardround_proofs::Stopped;
 
-use super::hadamard::Hadamard;
-use super::rotation::{SIGNS, Signs, normalizer, signed};
+use super::Decoder;
 use crate::budget::keeping_error;
 use crate::floats::{greater, lesser, peak, squares};
-use crate::opening::Decoder;
 use crate::placement::Reader;
+use crate::turning::hadamard::Hadamard;
+use crate::turning::rotation::{SIGNS, Signs, normalizer, signed};
 
 /// Shorter rows are not cleared, since their noise varies too much to tell an idle one.
 const SHORTEST_ROW: usize = 48;
 
 /// A piece's mean is handed on in runs of this many values, which stay in the cache while they are stepped.
-pub(crate) const RUN: usize = 1 << 14;
+pub(super) const RUN: usize = 1 << 14;
 
 /// Turning spreads the rounding errors over a piece, and so over rows that no site moved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,7 +35,7 @@ thread_local! {
 
 impl Decoder<'_> {
     /// Gives `take` the mean of a piece that has words, with the index of each run's first element in its tensor.
-    pub(crate) fn turn_back(
+    pub(super) fn turn_back(
         &self,
         index: usize,
         take: &mut dyn FnMut(usize, &[f64]),
