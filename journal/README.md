@@ -20,8 +20,8 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [One bound on the whole update](one-bound.md)
 - [Does the format's noise harm a model that is tuned in bfloat16?](format-noise.md)
 - [Blurring a tensor with few values](blurring.md)
-- [Forecasting each tensor's unit and width](forecast.md)
-- [The next encoding: turned pieces and exact samples](turning.md)
+- [Forecasting each tensor's unit and width](forecast.md), which turned pieces replaced
+- [The encoding of large tensors: turned pieces and exact samples](turning.md)
 - [Putting the one encoding to work](one-encoding.md)
 - [Adding and masking words without unpacking them](packed-words.md)
 - [Attacking the encoding](attacking-the-encoding.md)

@@ -2,6 +2,8 @@
 
 **This bug is open for outliers.** Its other three cases are fixed. No step is wrong, and models of up to 100,000 values do not have it.
 
+**With [turned pieces](turning.md#in-the-protocol)** a repeat is a second upload, and any step that changes more than about twofold can cause one. The two studies with an outlier have up to 14 in their 60 versions, and tenfold changes have them again. The rest of this entry is about the encoding of release 0.5.0.
+
 **How it shows.** [Porting the old encoding's tests](changed-tests.md#a-second-review) found four studies that lost more rounds than those tests allowed.
 
 | Study | Repeats that the old test allowed | When found | Now |

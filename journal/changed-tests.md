@@ -2122,3 +2122,24 @@ The count of revisions and the planted bug `no-resend` already have a second rea
 | The simulator's events that happen once from `mid_upload` on, and forged uploads | They wait for the first attempt with words. A `spike` in narrow words is at most `max_abs_update`. | They would otherwise hit an upload of a few kilobytes. |
 | `proofs.spoiler_is_named` in `bench/promises` | **Weaker.** It passes over a round that ended as `failed_check`. | As in the first row |
 | `every_field_of_the_site_events_is_refused_…` | It does not change `ring_runs`. | A statement with ring rows in 64-bit words cannot be read. |
+
+## Turned pieces
+
+[The new encoding](turning.md#in-the-protocol) replaced the headrooms, so many tests that count repeats allow more. Each still checks every saved step against `precision`. These rows await a second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| The `encoder` suite's study | An attempt with only samples is not counted as a repeat. A tensor that the verdict names is left out of the error, and the test fails unless it has declared that tensor idle. A cohort is drawn for each version, and not for each attempt. | A further attempt invites the same sites. |
+| `a_tenfold_change_of_all_updates_…`, `a_general_jump_…`, `an_idle_tensor_…_can_thaw`, `the_steps_of_fedavgm_and_fedadam_…`, two tests in `clipping.rs`, and in `model` `every_optimizer_…` and `an_adaptive_step_…` | **Weaker.** They allow one or two second uploads, where they allowed none. A jump is found after the opening. The download may take a bit more. | The headroom is about 2, and was 11. |
+| `misfits.rs` | **Weaker.** 14 repeats for outliers and not 2, under 10 of 40 for tenfold changes and not 0, under 320 of 800 among giants and not 8, one for an absent giant, and three for a site that swings. The two tests of bits for absences and after a wrap are gone. | The same. `turning/plans.rs` tests the bits for absent sites. |
+| `owners_of_heads_take_turns_…` | **Weaker** if an absent owner's head still moves by weight decay: 30 repeats, and not 2. | The head's level swings 100-fold or more. |
+| `hostile.rs` and `two_hostile_trainers_…` | **Weaker.** A spike buys one repeat in 17 versions for good, and as many tightenings. False samples in a large idle tensor buy two each time, and up to 24 in place of 9 or 18. The longest upload is 4.5 times the usual, which is shorter than it was. The lightest site is refused at 1.05 times its bound, and not at 1.01. | Holds end at 16 versions. Units are coarser. |
+| `tiny_steps.rs`, and in `model` `float64_steps_…` and `a_round_whose_rounding_a_small_tau_…` | **Weaker.** The extreme steps are in tensors without pieces, 1e-50 became 1e-30 in a large tensor, and a `tau` of 1e-9 is tried in float64. Two new tests demand that the old cases are named as unresolved. | That is the new exception to the promise. |
+| The two tests in `model` of a mean that cancels the momentum | The first mean is wide. | They relied on the 32 bits of round 1. |
+| `the_worst_rounding_that_is_accepted_…` | It lowers the updates until they are refused, and the worst error must be over 0.55 of the share, not 0.85. | Values cannot be put half a unit from an integer before they are turned. |
+| `retries.rs` | It compares a site's clipping factors within 1e-6, and not its decoded integers within 1e-3. | An attempt may have no words. |
+| `a_tensor_that_would_round_to_zeros_…`, and that check in `no_plan_has_an_honest_site_…` | Gone | The forced ±1 is gone. `a_piece_whose_sampled_values_are_all_zero_…` and `a_scalars_step_is_not_lost_…` cover what it did. |
+| `an_optimizer_that_is_more_sensitive_…` | Gone | `turning/optimizers.rs` does that with the real optimizers. |
+| `under_any_plan_a_site_gives_a_true_answer_…` | Its plans have wide words. | No inquest asks about others. |
+| `no_plan_has_a_site_hold_words_…` | The words are 6 times the model, and not 9. | No plan makes them longer. |
+| `test_accuracy.py`, and `wardround plan`'s test of bits | They expect the round `no_levels`, and 16 and 10 bits in place of 24 and 17. | Stricter |

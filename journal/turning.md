@@ -1,6 +1,6 @@
-# The next encoding: turned pieces and exact samples
+# The encoding of large tensors: turned pieces and exact samples
 
-[The specification](../spec/turning.md) has the rules, and [`encoding/src/turning`](../crates/core/encoding/src/turning) the code. It was first a crate of its own, of which the sections up to "Speed" tell. [The last one](#in-the-protocol) is about its way into the protocol.
+[The specification](../spec/turning.md) has the rules, and [`encoding/src/turning`](../crates/core/encoding/src/turning) the code. It was first a crate of its own, of which the sections up to "Speed" tell, in which "today" is release 0.5.0. [The last one](#in-the-protocol) is about its way into the protocol.
 
 ## The problem
 
@@ -117,28 +117,54 @@ The turning spreads evenly over the threads, but the machine was too busy to sho
 
 The test vectors are the same with AVX-512, and under emulation with AVX2, SSE4.2, SSE2 and Arm's NEON. `make arm-test` repeats the last.
 
-## The plan of integration
+## In the protocol
 
-**Clip after turning.** A site turns its update once, with its noise, and keeps only the turned floats. Clipping and weighting are one factor in the rounding, so a new bound or cohort needs no second turning, and the model is not read again.
+### What we built, and where it differs from the plan
 
-**The size report's norm** adds `Turned::squares` to the squares of the tensors without pieces. Those are the very floats that are rounded, so the proof's limit needs no more room than today's.
+| The plan | Built | Why |
+|---|---|---|
+| The crate stays, and callers hold two encoders | It is a part of `encoding`, and a piece is one more array beside the tensors and the named sums | Callers keep one type. Pieces got further digits, the placement in rows and the proof's limits without new code. |
+| Large tensors have no further digits | They have up to two | Steps below 2^-51 of the bound are real: the first round's bound is the limit times the root of the size, and `clip_norm = "none"` keeps it. Two digits reach 2^-115, and cap what a false sample costs at 192 bits in one idle tensor. |
+| Each training has a random seed | The seed is the hash of the base model | The same updates still give the same version, bit for bit. A site refuses another seed, since sparse updates under two rotations could be taken apart in their sum. |
+| The planner counts seals | It counts misfits. Only the fourth seal is forced wide. | An attempt that a fault aborts then changes no bit of the result. |
+| The site turns when it has trained | Its first masking does, and later attempts wait for that | It needs no new job or input, and the cohort has usually formed by then. |
+| Move marks go | They stay for tensors without pieces, in the samples' row | That is less code than samples for those tensors. The forced ±1 went. |
+| Samples go first in versions 1 and 2, and after misses | See below | Waiting costs far more than we had thought. |
+| An idle piece has no words | Only if its tensor has never moved | With three heads whose owners took turns, 18 of 30 versions were sent twice. With the last levels kept, at most 2 are. |
+| An optimizer with a state takes 1 or 2 more bits | It takes 4 more, of which the first covers its usual need | The second reading asked for that. FedAvgM now keeps the precision when a mean leaves a hundredth of the velocity, which missed it 6.4-fold. Ten sites send 22 bits under FedAvgM and 23 under FedAdam, so those gain little over release 0.5.0. |
 
-**Samples lie under the self mask.** Once its shares are released, the coordinator can unmask the words too. So a misfit is an opened sum for every rule on disclosure, and the first verdict only saves the nodes' work.
-A hostile site's samples are only advice. After a failed check of narrow words nobody is blamed, and the next attempt is wide.
+We found no sound way to close [the cancelled momentum](bug-cancelled-momentum.md). Nobody knows the errors that the state holds, and a bound on them could only name the tensor.
 
-**Masked words must come from `Upload::read` or `read_narrow`,** never from the values that ring rows clamp. A spoiled sum still tells a lying coordinator whether any site had a value beyond `value_bits`, under units of its choice.
+### Waiting for samples is not cheap
 
-| Where | The change |
+We had priced it at half a second. But an attempt with only samples is a whole round: it waits for the slowest trainer and for the dropouts, and only then do all uploads begin.
+
+| Run | What it cost |
 |---|---|
-| `plan` | `Plan` keeps the clipping, and gains the crate's plan. `Forecast` keeps the outliers, and gains the `Planner`. Move `turning/src/plan.rs` here, so that messages need not depend on the kernels. |
-| `encoding` | It leaves out the tensors that have pieces, and takes the proof's unit and the room for their rounding from the `Attempt`. `encode` splits into a part for the training and a part for the attempt. `turning` depends on it, so the callers hold both. |
-| `protocol` | `Training` gains the seed. `upload_format.rs` puts the samples where the marks were, and the pieces in ring rows if they are narrow and many, or else in one run for each weight. The causes `misfit` and `failed_check` come. |
-| `site-machine` | `Finished` holds a `Turned`, made after the survey, the blur and the check of the noise. Its key is today's hash of the update. `mask.rs` reads an `Upload`. |
-| The ledger | `study/calibration.rs` calls `Planner::plan` with the number of seals, and notes a new bound or a failed check. Going back, a restore and the upgrade take the default planner. |
-| The coordinator | `lead/unmask.rs` unmasks the samples first, and calls `review`. A replica's strips are the pieces in its range of the upload. The pass that measures gives no row lengths, and the pass that steps does. |
-| `model`, `wardround plan`, the simulator's verdict | They give the row lengths, estimate sizes from the width, and expect exact zeros only in pieces and long rows. |
+| `small_consortium` cut to 14 versions, with 1M values and a warm-up | 10 of its 14 versions waited for samples, and 3 more had a misfit. |
+| 4 sites and 100M values, on a quiet machine | 1.1 s, beside a round of 6.0 s |
+| 600 uneven sites on a cluster | Version 2 took 109 s, and version 3, which did not wait, 67 s. Version 1 took 152 s: other sites dropped out of its second attempt, which was then a misfit. |
 
-**What goes:** nearly all of `opening/forecast.rs`, `opening/sparing.rs`, `absence.rs`, the wishes and safe widths in `grid.rs`, the forced ±1, `sum/wraps.rs`, the site's `wraps.rs`, the wraps in blame, inquests and the verifier, and `Span`, `Backoff`, `Misfits` and `Reported`.
-Move marks can go only if small tensors get the samples' ±1 or always have their floor's digits. The verifier of old logs keeps its rules for wraps, in the frozen crate.
+So we changed three rules. We did not run those loads again for each.
 
-**The code does not get shorter.** By reading, about 950 lines go. The crate has 1,240, where the study expected 600, and the callers need perhaps 200 more. The rules that act on each other do shrink: `plan.rs` and `verdict.rs` have 300 lines together, and the rest is arithmetic.
+- **A model of up to 4M values takes one to three bits of room at each end,** in place of waiting. That is at most a megabyte.
+- **Version 2 tries the forecast,** at 1.25 times the levels, so that both a steady step and a warm-up's doubling fit. A miss costs about as long as the wait did.
+- **The measuring round counts as no abort** in `status`, the alerts and the leader's pause, and the agent does not warn of the upload after it.
+
+A larger model whose levels swing, as under plain SGD, still waits in most versions. Room that is learned for each tensor would be the next thing to try. Ring rows have one width, so it would have to be paid by all.
+
+### What got worse
+
+- **Second uploads are more common.** The headroom of 11 absorbed a tenfold change, and now one of over twofold misses. The [changed tests](changed-tests.md#turned-pieces) have the counts. None costs a training, unless a site of the first sum has restarted meanwhile and the quorum needs it.
+- **Some steps are named as unresolved that release 0.5.0 resolved:** a float64 step of 1e-50 in a large tensor, and FedAdam with a `tau` of 1e-9 on float32, which errs by 3.5 times `precision`. Sending such a tensor unturned would mend both, but the sites no longer have it, so it would cost a training.
+- **[The room for rounding](bug-rounding-room.md) is larger.** At the default `precision`, a site with a 270th of the weight can now prove 1.01 times its share, and not 1.05 times.
+
+### Faults on the way
+
+- An idle piece was handed to the step as one run of up to 2^18 zeros, and a step's piece holds 2^16. No version with a large idle tensor could be saved. A test of running variances found it.
+- The agent chose its threads by the upload's length, so an attempt with only samples turned the whole update on one thread. We saw that by reading.
+- A model of over 2^32 values passed its first attempt, which has no words, and would have failed all later ones.
+
+### The length of the code
+
+`encoding`, `plan` and `turning` had 5,450 lines, and the first two now have about 5,200. But 1,240 of the former were not in use, so **the running code is about 950 lines longer.** The forecast's history, its headrooms and back-off, the sparing, the rule for absences and the safe widths are gone.
