@@ -4,6 +4,8 @@
 
 **How it shows.** A site's proven limit includes what honest rounding could add, and a hostile site can aim that. [We measured](attacking-the-proven-uploads.md#limits-that-we-measured) up to 8.2 times its share at a `precision` of 0.3, and 1.007 times at the default, for a site with a thousandth of the others' weight.
 
+**With [turned pieces](turning.md#in-the-protocol)** the units are coarser, and the test's site can send 23 times its share, where it could send 6.7 times. What it gains is still only as large as an honest site's rounding. The figures below are from before.
+
 **What we tried.** An honest light site's upload is mostly rounding, so a tighter limit would refuse it. We therefore built units that are fine enough for the lightest site. The table is for 100,000 values at a `precision` of 0.3. Each cell has the bits for a value, and how many times its share a site of weight 1 can send.
 
 | The weights | Today | Units for the lightest site | Units for a weight of 1 | The default `precision` |
