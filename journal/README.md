@@ -176,6 +176,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [What streaming and fewer commits gained](streamed-rounds-timed.md)
 - [What a large round waits for](tuning-large-rounds.md)
 - [The passes over a large model](passes-over-the-model.md)
+- [A site's way from the save to the trainer, and back](the-sites-passes.md)
 - [The nodes' way to a saved version](nodes-passes.md)
 - [Release 0.4.0, timed](release-0.4.0-timed.md)
 - [Hundreds of sites on one machine, with streaming](many-sites-timed.md)
