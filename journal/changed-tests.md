@@ -2117,8 +2117,10 @@ The count of revisions and the planted bug `no-resend` already have a second rea
 | The tests of `ring-rows` | They moved to `proofs/src/ring/tests`. Those of totals, batches, noise and decoding moved to `proofs/src/tests/ring_rows.rs`, which uses the public types. The checks on bands that a caller commits went with that call. | The crates are one. The vectors are unchanged. |
 | The verifier's two tests of inquests into wraps, and the ledger's two | Such an inquest is a flaw, and no site is excused without sitting out. | Stricter |
 | `a_false_question_about_a_narrow_row_is_refused_…` | It expects the refusal `NarrowWords`. | The row is refused before the masks are compared. |
-| `test_every_node_counts_and_logs_an_inquest` | It checks the lines of repeated rounds, and that no inquest is counted. `floods/flips.rs` checks the three counts of an inquest. **No test reads the log line of an inquest now.** | Honest sites can no longer cause one. |
+| `test_every_node_counts_and_logs_an_inquest` | It checks the lines of repeated rounds, and that no inquest is counted. `floods/flips.rs` checks the counts of an inquest. **No test reads the log line of an inquest now.** | Honest sites can no longer cause one. |
 | The simulator's tests of large models that count aborted rounds | They leave out attempts that were planned to send only samples. | Those lose nothing. |
+| `narrow_words_keep_each_precision_in_few_bits_and_tenfold_changes_repeat_no_round` | **Weaker:** each of the three tenfold changes may cost one upload, but no training. **Stricter:** six bits fewer, in version 1 too. | The new encoding trades headroom for a second upload. |
+| The four tests in `floods/resuming.rs` | Their models have many small tensors and half as many values. The uploads are about as long as before. | A large tensor sends only samples in the first round. |
 | The simulator's events that happen once from `mid_upload` on, and forged uploads | They wait for the first attempt with words. A `spike` in narrow words is at most `max_abs_update`. | They would otherwise hit an upload of a few kilobytes. |
 | `proofs.spoiler_is_named` in `bench/promises` | **Weaker.** It passes over a round that ended as `failed_check`. | As in the first row |
 | `every_field_of_the_site_events_is_refused_…` | It does not change `ring_runs`. | A statement with ring rows in 64-bit words cannot be read. |

@@ -246,17 +246,19 @@ fn a_learning_rate_schedule_with_tenfold_steps_costs_no_round_and_the_median_onl
 }
 
 #[test]
-fn narrow_words_keep_each_precision_in_few_bits_and_tenfold_changes_repeat_no_round() {
+fn narrow_words_keep_each_precision_in_few_bits_and_a_tenfold_change_costs_one_upload_and_no_training() {
     let scenario = fs::read_to_string(Path::new(SCENARIOS).join("narrow_words.toml")).unwrap();
-    for (precision, most_up, most_down) in [("0.001", 25.0, 12.0), ("0.1", 19.0, 6.0)] {
+    for (precision, most_up, most_down) in [("0.001", 19.0, 12.0), ("0.1", 13.0, 6.0)] {
         let scenario = scenario.replace("precision = 0.001", &format!("precision = {precision}"));
         let (report, _) = pass_text_and_read(&scenario, "audit/node-1.jsonl");
-        assert_eq!(
-            (&report["aborted_rounds"], &report["repeated_rounds"]),
-            (&0.into(), &serde_json::json!({}))
+        // The updates change tenfold in versions 4, 6 and 7.
+        let misfits = report["repeated_rounds"]["misfit"].as_u64().unwrap_or(0);
+        assert!(
+            misfits <= 3 && rounds_lost(&report) == misfits && report["trainings_repeated"] == 0,
+            "{report:#}"
         );
         let bits = |version: usize, way: &str| report["versions"][version - 1][way].as_f64().unwrap();
-        assert!(bits(1, "bits_up") > 32.0 && bits(1, "bits_down") > 32.0, "{report:#}");
+        assert!(bits(1, "bits_up") < most_up && bits(1, "bits_down") > 32.0, "{report:#}");
         assert!(bits(3, "bits_up") < most_up && bits(3, "bits_down") < most_down, "{report:#}");
         let cpu_s = |name: &str| report["site"][name].as_f64().unwrap();
         let proving = cpu_s("prove_cpu_s_per_round") / cpu_s("cpu_s_per_round");

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use wardround_client::{Error, Node};
-use wardround_fixtures::{ByHand, zeros};
+use wardround_fixtures::ByHand;
 use wardround_identity::{Kit, Signed};
 use wardround_protocol::{Offer, Placement, Poll, SiteEvent, Upload, UploadFormat, UploadQuery};
 use wardround_trainer::{Failure, Task, Trained, Trainer};
@@ -42,7 +42,7 @@ impl Dealt {
         loop {
             for event in node.poll(&poll).await.into_iter().flat_map(|site_events| site_events.events) {
                 if let SiteEvent::Placement(placement) = event {
-                    let format = placement.context.format(zeros(ward.parameters).layout(), &charter).unwrap();
+                    let format = placement.context.format(ward.model.layout(), &charter).unwrap();
                     return Self { format, placement: Placement::clone(&placement), kit: kit.clone() };
                 }
             }

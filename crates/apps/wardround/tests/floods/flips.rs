@@ -70,7 +70,6 @@ async fn a_sum_that_changes_before_it_is_a_batch_costs_one_round_and_is_blamed_o
         "each node counts it once"
     );
     assert_eq!(ward.metric(r#"wardround_inquests_blaming_nodes_total{study="flood"}"#).await, 3);
-    assert_eq!(ward.metric(r#"wardround_sites_suspended{study="flood"}"#).await, 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -7,6 +7,7 @@ use futures::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
 use wardround_client::Node;
 use wardround_identity::Signed;
+use wardround_model::{DType, Model, Tensor};
 use wardround_net::reqwest::Body;
 use wardround_protocol::{Offer, Operation, Steering, Upload, UploadQuery};
 
@@ -14,10 +15,11 @@ use crate::by_hand::{Dealt, Endless, PAUSE, send};
 use crate::ward::{STALL, Ward};
 
 const CHUNK: usize = 256 << 10;
+const TENSOR: usize = 500;
 /// An upload of so many values is held in memory, and is not copied while its node is well.
-const SMALL: usize = 900_000;
+const SMALL: usize = 450_000;
 /// One of so many is stored and copied as it arrives.
-const LARGE: usize = 1_500_000;
+const LARGE: usize = 750_000;
 
 struct Sender {
     ward: Ward,
@@ -93,7 +95,10 @@ async fn an_upload_is_erased_with_its_round_also_by_a_node_that_was_dead_then() 
 
 impl Sender {
     async fn new(replicas: usize, parameters: usize) -> Self {
-        let ward = Ward::open_with(replicas, parameters, "rounds = 1\nexpected_training_s = 3000").await;
+        // Small tensors always have 64-bit words. A large one would send only samples in the first round.
+        let tensor = |index| (Tensor::new(format!("w{index}"), [TENSOR], DType::F32), vec![0; 4 * TENSOR]);
+        let model = Model::from_tensors((0..parameters / TENSOR).map(tensor)).unwrap();
+        let ward = Ward::open_with_model(replicas, model, "rounds = 1\nexpected_training_s = 3000").await;
         // The cohort would wait for an absent site for half of that time.
         ward.alliance.sites.iter().for_each(|kit| drop(ward.start_agent(kit, Endless)));
         let kit = &ward.alliance.sites[0];

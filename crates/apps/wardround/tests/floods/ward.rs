@@ -19,6 +19,7 @@ use wardround_disk::Disk;
 use wardround_fixtures::{Steady, define, zeros};
 use wardround_identity::{Approvals, Kit, Signed, Time};
 use wardround_local::{LocalAlliance, Plan, free_ports};
+use wardround_model::Model;
 use wardround_protocol::{AuditQuery, Charter, Line, Operation, Steering};
 use wardround_site::Agent;
 use wardround_trainer::Trainer;
@@ -32,7 +33,7 @@ pub const STALL: Duration = Duration::from_secs(600);
 
 pub struct Ward {
     pub alliance: LocalAlliance,
-    pub parameters: usize,
+    pub model: Model,
     nodes: Vec<Child>,
     /// The nodes that run in this process instead, and their monitoring ports.
     here: JoinSet<()>,
@@ -47,7 +48,11 @@ impl Ward {
     }
 
     pub async fn open_with(replicas: usize, parameters: usize, settings: &str) -> Self {
-        let mut ward = Self::create(replicas, parameters);
+        Self::open_with_model(replicas, zeros(parameters), settings).await
+    }
+
+    pub async fn open_with_model(replicas: usize, model: Model, settings: &str) -> Self {
+        let mut ward = Self::create(replicas, model);
         ward.nodes = ward.alliance.replicas.iter().map(|replica| replica.spawn().unwrap()).collect();
         ward.start_study(settings).await;
         ward
@@ -60,7 +65,7 @@ impl Ward {
         settings: &str,
         on_sum: impl Fn(u64) -> Option<OnSum>,
     ) -> Self {
-        let mut ward = Self::create(replicas, parameters);
+        let mut ward = Self::create(replicas, zeros(parameters));
         for (replica, port) in ward.alliance.replicas.iter().zip(free_ports(replicas).unwrap()) {
             let monitor = SocketAddr::from(([127, 0, 0, 1], port));
             let config = Config {
@@ -83,13 +88,13 @@ impl Ward {
         ward
     }
 
-    fn create(replicas: usize, parameters: usize) -> Self {
+    fn create(replicas: usize, model: Model) -> Self {
         let (folder, program) = (TempDir::new().unwrap(), Path::new(env!("CARGO_BIN_EXE_wardround")));
         let alliance =
             LocalAlliance::create(folder.path(), program, &Plan::new(replicas, HONEST + HOSTILE)).unwrap();
         Self {
             alliance,
-            parameters,
+            model,
             nodes: Vec::new(),
             here: JoinSet::new(),
             monitors: Vec::new(),
@@ -103,7 +108,7 @@ impl Ward {
              max_abs_update = 1.0\nmax_samples = 20000\n{settings}",
             HONEST + HOSTILE
         );
-        self.alliance.start_study(define(&study, &zeros(self.parameters), Time::now())).await.unwrap();
+        self.alliance.start_study(define(&study, &self.model, Time::now())).await.unwrap();
     }
 
     /// Sends the node this signal, and waits until it has ended.
