@@ -72,7 +72,7 @@ impl BatchReplication {
                 Some(id) = fetches.next() => under_way.retain(|other| *other != id),
                 _ = milestones.changed() => {}
                 _ = keeping.changed() => {}
-                _ = held.changed() => {}
+                _ = held.changed(), if has_round => {}
                 _ = reports.changed(), if has_round => {}
                 () = sleep_until(deadline.unwrap_or(now)), if deadline > Some(now) => {}
             }
