@@ -26,7 +26,7 @@ On the model of `consortium`, with four sites in place of twelve and no shaped l
 
 ## Where they begin
 
-`ring_costs` gives processor milliseconds on one core of a busy Intel machine with AVX-512, for words of 17 bits. Each cell has ring rows, and then a commitment to each row.
+`ring_costs` gives processor milliseconds on one core of a busy AMD EPYC with AVX-512, for words of 17 bits. Each cell has ring rows, and then a commitment to each row.
 
 | Values | A site | Verifying | Checking the sum | Commitments and proof, kB |
 |---|---|---|---|---|
@@ -34,9 +34,10 @@ On the model of `consortium`, with four sites in place of twelve and no shaped l
 | 1.5M | 120, 160 | 19, 20 | 19, 15 | 396, 287 |
 | 2.0M | 123, 194 | 19, 22 | 18, 17 | 418, 295 |
 | 4.0M | 163, 339 | 21, 33 | 24, 28 | 440, 326 |
-| 100M | 942 | 37 | 182 | 675 |
+| 100M | 1216, 6785 | 39, 142 | 226, 363 | 675, 918 |
+| 100M with AVX2 | 1763, 14273 | 43, 137 | 229, 441 | 675, 918 |
 
-They break even at 1M, and begin at 1.5M, where they save a quarter for 0.6 more bits a value. Words of 22 bits took 1,137 ms at 100M.
+They break even at 1M, and begin at 1.5M, where they save a quarter for 0.6 more bits a value. In a quieter minute 100M took 942 ms, and 1,137 in words of 22 bits.
 
 ## The design, and what lost
 
