@@ -1,4 +1,4 @@
-"""Trains a model at ten unequal sites, and has the next encoding encode every version's updates.
+"""Trains a model at ten unequal sites, and has the encoding encode every version's updates.
 
     cargo build --release -p wardround-encoding --example turning_bits
     .venv-frameworks/bin/python bench/turning_bits.py gpt2 12 | target/release/examples/turning_bits
