@@ -145,13 +145,32 @@ We had priced it at half a second. But an attempt with only samples is a whole r
 | 4 sites and 100M values, on a quiet machine | 1.1 s, beside a round of 6.0 s |
 | 600 uneven sites on a cluster | Version 2 took 109 s, and version 3, which did not wait, 67 s. Version 1 took 152 s: other sites dropped out of its second attempt, which was then a misfit. |
 
-So we changed three rules. We did not run those loads again for each.
+So we changed three rules. We did not run those loads again.
 
 - **A model of up to 4M values takes one to three bits of room at each end,** in place of waiting. That is at most a megabyte.
 - **Version 2 tries the forecast,** at 1.25 times the levels, so that both a steady step and a warm-up's doubling fit. A miss costs about as long as the wait did.
 - **The measuring round counts as no abort** in `status`, the alerts and the leader's pause, and the agent does not warn of the upload after it.
 
 A larger model whose levels swing, as under plain SGD, still waits in most versions. Room that is learned for each tensor would be the next thing to try. Ring rows have one width, so it would have to be paid by all.
+
+### Bits and time in the end
+
+Each cell has the bits up with ten sites at a `precision` of 0.001, and then at 0.1, with all attempts. The scenarios ran on real processes for four versions without their faults, and before version 2 tried the forecast.
+The trainings ran through the product's encoder with the final rules, for ten versions on seed 3, which no rule was chosen on.
+
+| Updates | Version 1 | Later | Goal | Second uploads | Worst error over `precision` |
+|---|---|---|---|---|---|
+| `every_gradient` at 0.001, and `short_rounds` | 16.5, 10.2 | 17.5, 11.2 from version 3 | 18, 12 | 0, 0 | 0.55, 0.60 |
+| DistilGPT2, AdamW | 16.2, 10.2 | 18.8, 12.2 | 19.5, 12.5 | 1, 1 | 0.62, 0.65 |
+| T5-small, SGD | 16.2, 10.2 | **20.0, 12.7** | 19.5, 12.5 | 2, 2 | 0.60, 0.65 |
+
+**T5 misses its goal.** One of its two second uploads is in version 2, so it is the price of the rule above, and weighs much in so short a run. Waiting there would have given 18.1 and 11.5. DistilGPT2's version 2 fitted.
+
+On a busy machine, `encoding_costs` took these nanoseconds for each of 20M values. The turning now also measures the noise and reads the model. It is the furthest from its floor, and we did not tune it.
+
+| Survey and hash | Noise and turning | Samples | Each read | Unpacking and turning back |
+|--:|--:|--:|--:|--:|
+| 3.5 | 4.4, with a floor of 1.8 | 0.3 | 1.1 | 1.5 |
 
 ### What got worse
 
