@@ -2146,3 +2146,12 @@ The count of revisions and the planted bug `no-resend` already have a second rea
 | `under_any_plan_a_site_gives_a_true_answer_…` | Its plans have wide words. | No inquest asks about others. |
 | `no_plan_has_a_site_hold_words_…` | The words are 6 times the model, and not 9. | No plan makes them longer. |
 | `test_accuracy.py`, and `wardround plan`'s test of bits | They expect the round `no_levels`, and 16 and 10 bits in place of 24 and 17. | Stricter |
+## The fourteenth independent check
+
+These rules of `bench/promises` changed with the new encoding. They await a second reader.
+
+| Rule | Change | Why |
+|---|---|---|
+| `kept.no_abort`, `kept.receipt_is_durable` | **Weaker by one attempt.** They excuse a round that the new rule `repeats.have_a_cause` finds rightly repeated. With steady updates that is only the first version's attempt with samples. Its receipts still may not be voided. | [The manual](../docs/encoding.md#when-a-round-is-repeated) now begins so. |
+| `again.all_train_for_a_cause` | Stricter. A repeat for `no_levels`, `misfit` or `failed_check` is no cause. | Each follows an opened sum, so the old rule would have excused a new training. |
+| `kept.receipt_is_durable` | Stricter. Every opened sum must have all sites, and not only a saved one. | It then covers attempts with only samples. |

@@ -15,6 +15,8 @@ FAULTS_OF_UPDATES = {"rejected_by_validation", "some_idle", "too_few_moved", "si
 FAULTS_OF_UPDATES |= {"one_site_outweighs"}
 #: The reasons of an abort after which a trainer that is at work must go on.
 SPARES_TRAINERS = {"site_returned", "recalibrate", "garbage"}
+#: The causes of a repeat that lie in the words, and not in the clipping. None costs a training.
+REPEATS_OF_WORDS = {"no_levels", "misfit", "failed_check"}
 MOST_SEALS = 4
 
 #: Tells whether a study's agent at a site was started between two moments.
@@ -66,10 +68,11 @@ def _has_cause(since: list[Row]) -> bool:
     sealed = {site for line in since if line["kind"] == "sealed" for site in line["sites"]}
     withdrawals = [line for line in since if line["kind"] == "withdrew"]
     failures = Counter(line["site"] for line in withdrawals if line["cause"] != "update_lost")
+    cause = next((line["cause"] for line in reversed(since) if line["kind"] == "recalibrated"), None)
     return bool(
         NEW_INPUTS & set(kinds)
         or kinds["sealed"] >= MOST_SEALS
-        or (reason == "recalibrate" and kinds["opened"])
+        or (reason == "recalibrate" and cause not in REPEATS_OF_WORDS and kinds["opened"])
         or reason in FAULTS_OF_UPDATES
         or any(line["site"] in sealed for line in withdrawals)
         or max(failures.values(), default=0) >= 2

@@ -33,8 +33,9 @@ def _check_strikes(check: Check) -> None:
     check.figures["last line at a strike"] = dict(Counter(row["after"] for row in strikes))
     for key, current in check.rounds.items():
         if max(current.times.values()) < check.end["t"]:
-            has_all = "saved" not in current.times or len(current.counted) == current.trial.sites
-            is_kept = has_all and not {"voided", "aborted"} & set(current.times)
+            has_all = "opened" not in current.times or len(current.counted) == current.trial.sites
+            losses = {"voided"} if current.is_repeated else {"voided", "aborted"}
+            is_kept = has_all and not losses & set(current.times)
             check.require("kept.receipt_is_durable", is_kept, key, list(current.times), current.reason)
 
 

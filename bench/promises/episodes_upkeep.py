@@ -4,10 +4,11 @@ import json
 import shutil
 import subprocess
 import time
+from dataclasses import replace
 from pathlib import Path
 
 from blake3 import blake3
-from episodes import accept_restore, episode, go_back, restore_backup, storm, while_the_leader_dies
+from episodes import accept_restore, back_up, episode, go_back, restore_backup, storm, while_the_leader_dies
 from episodes_saving import keep_only, keep_validated_models
 from episodes_teams import teams
 from record import Row, in_background, now, read_rows
@@ -204,3 +205,40 @@ def lost_local_tensors(stage: Stage) -> None:
     stage.run("enrol", "accept-loss", "--state", "state-adam-0")
     expect_return(0)
     stage.expect_progress("with both hospitals")
+
+
+@episode
+def finished_studies(stage: Stage) -> None:
+    """Studies end, and go on the shelf beside the log. They outlast lost power, lost disks and a restore."""
+    ending = [replace(trial, padding=30_000) for trial in several("first", "second", "third")]
+    stage.begin(3, [teams(4, 4), *ending], before_start=stage.use_disk_images)
+    for trial in ending:
+        stage.ended.add(trial.name)
+        while_the_leader_dies(stage, lambda name=trial.name: stage.steer(name, "stop", kind="stopped"))
+
+    def note_ends(when: str) -> None:
+        stage.settle()
+        for trial in ending:
+            status, last = stage.status(trial.name), stage.lines("saved", study=trial.name)[-1]
+            seen = [status["finished"], status["version"]]
+            stage.expect("studies.stay_finished", seen, [True, last["version"]], f"{trial.name} {when}")
+
+    def has_shelves() -> bool:
+        return all(any(Path(f"data-{node}/log").glob("log.wal.shelf-*")) for node in stage.nodes)
+
+    stage.until("every replica has a shelf", has_shelves)
+    for loses_disk in (False, True):
+        stage.cut_power(*stage.nodes)
+        stage.start(*stage.nodes)
+        note_ends("after a loss of power")
+        while_the_leader_dies(stage, lambda: None, loses_disk)
+        stage.expect_progress("beside finished studies")
+    stage.pause("adam")
+    back_up(stage, "backup")
+    restore_backup(stage, [])
+    stage.expect_progress("after the restore")
+    note_ends("after the restore")
+    stage.until("every replica has a shelf", has_shelves)
+    stage.cut_power(*stage.nodes)
+    stage.start(*stage.nodes)
+    note_ends("at the end")

@@ -52,7 +52,7 @@ def report(record: Record) -> bool:
 def judge(record: Record) -> Check:
     check = Check(record)
     for rules in [
-        *(Check.follow_rounds, Check.check_log, Check.check_steps, Check.check_readers),
+        *(Check.follow_rounds, Check.follow_repeats, Check.check_log, Check.check_steps, Check.check_readers),
         *(Check.check_deliveries, Check.check_teams, Check.check_backups, Check.check_costs),
         *(Check.check_numbers, Check.check_refusals, check_limits, check_proofs, check_saving),
         *(check_choices, check_noise, check_current_statuses, check_accounts, check_changes),
