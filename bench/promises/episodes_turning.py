@@ -46,13 +46,13 @@ def begin_large(stage: Stage, trial: Trial) -> None:
 
 
 def swinging(values: int) -> Trial:
-    return Trial("mean", 6, 3, 60, has_teams=True, values=values, swing=6)
+    return Trial("mean", 6, 3, 60, has_teams=True, values=values, swing=6, training_s=2)
 
 
 @episode
 def faults_after_samples(stage: Stage) -> None:
     """The steps swing, so versions begin with samples. Faults come between that attempt and the next."""
-    begin_large(stage, swinging(4_100_000))
+    begin_large(stage, swinging(4_300_000))
 
     def samples_are_in() -> None:
         known = len(stage.lines("recalibrated", cause="no_levels"))
@@ -71,7 +71,7 @@ def faults_after_a_misfit(stage: Stage) -> None:
 @episode
 def faults_at_a_large_peak(stage: Stage) -> None:
     """Two teams send ring rows under FedAdam. Faults come as the nodes write the first of them."""
-    begin_large(stage, replace(teams(6, 3, values=4_100_000), box_s=60))
+    begin_large(stage, replace(teams(6, 3, values=4_300_000), box_s=60))
     strike_at(stage, lambda: a_new_file("batches")(stage, "adam"))
 
 
