@@ -149,6 +149,18 @@ def test_every_study_has_the_mandates_teams_and_no_charter_goes_beyond_it(led):
     led.verify()
 
 
+def test_no_limit_of_a_tensor_rescales_the_norm_that_the_mandate_clips_to(led):
+    led.appoint(clip_norm=0.01)
+    for limits in {"default": 0.001, "w": 1.0}, {"default": 1000.0, "w": 1.0}:
+        led.is_refused("`max_abs_update` must be one number", max_abs_update=limits)
+    study = led.lead("lena-clipped")
+    led.consent(study.name, study.digest)
+    study.wait(timeout_s=TIMEOUT_S)
+    assert led.moved(study.name) == 0.005
+    led.draft(study.name, is_new_model=False, rounds=2, max_abs_update={"default": 0.001, "w": 1.0})
+    led.refuses("study revise study.toml --kit lena", "`max_abs_update` must be one number")
+
+
 def test_a_lead_sees_and_steers_only_her_own_studies(led):
     led.appoint()
     led.run("alliance issue lead otto --root root --out otto")
@@ -248,6 +260,7 @@ def test_a_mandate_with_a_mistake_is_refused_with_its_cause(led):
         ('"90 days"', "2020-01-01", "which has passed"),
         ('"90 days"', '"01/02/2040"', "expires must be a date"),
         ("total_rounds", "rounds", "unknown field `rounds`"),
+        ('"lena"', '"lena-maria"', "lead may have no hyphen"),
         ("least_quorum = 3", "least_quorum = 4", "at most the number of [sites], which is 3"),
         ("a = 60", "a = 6000", "a would outweigh the rest of its team"),
         ("c = 40", "c = 40\nallow_sums = true", "all other keys above [sites]"),

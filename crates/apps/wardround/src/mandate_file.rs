@@ -92,6 +92,11 @@ impl MandateFile {
             Name::MAX_LENGTH / 2
         );
         ensure!(
+            !self.lead.as_str().contains('-'),
+            "lead may have no hyphen, or the names of her studies could be another lead's too; issue her a kit whose \
+             name has `_` or `.` instead"
+        );
+        ensure!(
             (1..=MAX_PURPOSE_BYTES).contains(&purpose.len()),
             "purpose must have 1 to {MAX_PURPOSE_BYTES} bytes"
         );

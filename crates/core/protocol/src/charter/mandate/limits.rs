@@ -132,6 +132,15 @@ impl Mandate {
             broken
                 .push("the mandate fixes the clipping, so leave `clip_norm` and `outlier_factor` out".into());
         }
+        // A tensor with a limit of its own counts for more or less in the norm.
+        let limits = &charter.limits;
+        let rescales = limits.by_name.values().any(|&limit| limit != limits.max_abs_update);
+        if rescales && matches!(self.clip_norm, ClipNorm::Fixed(_)) {
+            broken.push(
+                "the mandate fixes the norm that updates are clipped to, so `max_abs_update` must be one number"
+                    .into(),
+            );
+        }
         let Some((rule, teams)) = charter.team_rule().zip(charter.teams_under(self)) else { return broken };
         let has_site = |site: &Name| charter.members.has_site(site);
         match self.teams.iter().find(|team| team.iter().any(has_site) && !team.iter().all(has_site)) {
