@@ -20,9 +20,9 @@ The stages are the ranges of versions 3 and 4 in all runs, in seconds. Each ends
 | Unmask and check | 0.31 to 0.37 | 0.28 to 0.31 | 0.16 to 0.19 | 0.17 to 0.25 |
 | The round, as the benchmark reports it | 7.2, 7.6, 8.6 | 5.8, 6.0, 6.2 | 2.5, 2.6, 2.7 | 2.3, 2.3, 2.7 |
 
-The round includes version 2, whose attempt with samples alone added 1.1 s at 100M and about 0.5 s at 30M. The processor time of both loads together fell from 988 s to 458 s. The floor of the four stages is about 0.9 s at 100M, so **they are at 2.5 times their floor.**
+The round includes version 2, whose attempt with samples alone added 1.1 s at 100M and about 0.5 s at 30M. Version 2 has since stopped waiting for samples. The processor time of both loads together fell from 988 s to 458 s. The floor of the four stages is about 0.9 s at 100M, so **they are at 2.5 times their floor.**
 
-On the model of `consortium`, with four sites in place of twelve and no shaped links, a site took **5.2 s of processor time for each of three versions, of which 1.6 s went to proofs.** That includes the simulator's making of the update, the first download, and two attempts with samples alone. Release 0.5.0 took 31 s with twelve sites.
+On the model and the twelve sites of `consortium`, without its links and its fault, a site took **4.5 s of processor time for each of three versions, of which 1.5 s went to proofs.** That is one run on a busy machine, and one with four sites gave 5.2 s. It includes the simulator's making of the update, the first download, and two attempts with samples alone. Release 0.5.0 took 31 s in the whole scenario.
 
 ## Where they begin
 

@@ -1,6 +1,6 @@
 //! The bytes of proofs: test vectors, strict decoding and fuzzing.
 //!
-//! `WRITE_VECTORS=1 cargo test -p wardround-ring-rows vectors` writes the vectors anew.
+//! `WRITE_VECTORS=1 cargo test -p wardround-proofs --lib vectors` writes the vectors anew.
 
 use std::convert::Infallible;
 use std::fmt::Write;
