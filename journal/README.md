@@ -32,6 +32,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Attacking the rules for sending an update again](attacking-sending-again.md)
 - [Attacking the privacy of proven uploads, as a lying coordinator](attacking-the-proofs-privacy.md)
 - [Attacking ring rows](attacking-ring-rows.md)
+- [Trying turned pieces, shared memory and mandates from outside](trying-turning-and-mandates.md)
 - [Clipping a retry alike, whatever a forger reports](clip-mark.md)
 - [Hospitals that differ: measuring the result, and showing it](unusual-hospitals.md)
 - [Limits on one site's update](limits.md)
