@@ -24,7 +24,7 @@ No honest site was convicted or suspended, and no misfit, failed check or leader
 Four things go less far than a short statement of the promises suggests. The documents now say the first three, and already said the last:
 
 - **A mean that cancels the momentum** missed the precision 11-fold when the velocity fell about 1,300-fold. So the limit was near a 110-fold fall, where the specification said 250. The manual's list of exceptions lacked it.
-- **Sites that cancel to a millionth** left an error of 4.6% of the step. The weights' format noise explains three quarters of that, and keeping the turned values in float32 adds the rest. The list lacked that too.
+- **Sites that cancel to a millionth** left an error of 4.6% of the step. The weights' format noise can be at most three quarters of that, and the rest has the size of the turned values' rounding to float32. The list lacked that too.
 - **Sites that cancel to a thousandth** caused a `failed_check` with ring rows, although the sum fitted. So the log shows something that the sums do not, which the threat model did not say.
 - **A site that restarts between attempts** has lost its update. If the round needs it, all sites train again, as the protocol's page says.
 
