@@ -102,7 +102,7 @@ impl Volume for Readable {
     }
 
     fn list(&self, _: &Path) -> io::Result<Vec<String>> {
-        unreachable!()
+        Ok(CURRENT.map(String::from).into())
     }
 
     fn rename(&self, _: &Path, _: &Path) -> io::Result<()> {
