@@ -193,6 +193,8 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [A small round commits five times](few-commits.md)
 - [Quick studies of 100 sites](quick-hundred.md)
 - [Snapshots are spaced out by their size](snapshot-pace.md)
+- [Finished studies lie on a shelf](shelf.md)
+- [Tiny rounds: where the time goes](tiny-rounds.md)
 - [Three changes that did not speed up a small round](small-rounds-again.md)
 
 ## Testing

@@ -2103,6 +2103,12 @@ The count of revisions and the planted bug `no-resend` already have a second rea
 
 `a_node_that_cannot_write_shares_stops_as_for_any_other_failed_write` invites one site more than a small round may have, so that its shares go to files. That limit rose from 60 to 100, so it now invites 101 and not 61. With 61 no node wrote a share, and the test failed. Its checks are the same. A second reader found it as strict.
 
+## The shelf
+
+| Test | Change | Why |
+|---|---|---|
+| `an_old_file_does_not_stand_in_for_a_later_one_with_a_bad_sector` | Its volume lists its two files. The assertions are as they were. | Reading a log now looks for [a shelf](shelf.md). |
+
 ## Ring rows, and the end of wrap repair
 
 [The change](ring-rows-in-the-protocol.md) removed the repair of wraps and the inquest into narrow words. These rows await a second reader.

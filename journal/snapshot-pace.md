@@ -17,4 +17,4 @@ Each figure covers about ten seconds, so the last may hold one snapshot too few.
 
 **The cost.** With a large ledger, a round's released shares stay in the log's files for up to 30 s after it ends, where they stayed for about a second. Below 256 kB nothing changes. The files also grow further between two snapshots, to 11 MB from 5.7 MB in that run.
 
-**The other option** is to keep finished studies in a file of their own, which a snapshot names by its hash. That ends the growth altogether. But the file needs repair, copies at peers, a place in backups, and a way back for a study that is amended. We did not think a few megabytes in a slow round worth that.
+**The other option** is to keep finished studies in a file of their own, which a snapshot names by its hash. That ends the growth altogether. But the file needs repair, copies at peers, a place in backups, and a way back for a study that is amended. We did not think a few megabytes in a slow round worth that. [A shelf](shelf.md) later ended the growth without those needs.
