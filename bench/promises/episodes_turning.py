@@ -105,7 +105,8 @@ def false_narrow_words(stage: Stage) -> None:
 @episode
 def own_optimizer_states(stage: Stage) -> None:
     """Each replica misses steps of FedAdam, or loses them. It must then make versions with only one other."""
-    begin_large(stage, Trial("adam", 4, 4, 60, ADAM, values=MANY_VALUES, has_teams=True))
+    stage.unvalidated = {1, 2, 3}
+    stage.begin(3, [Trial("adam", 4, 4, 60, ADAM, training_s=1, values=MANY_VALUES, has_teams=True)])
     for node in stage.nodes:
         stage.copy_disk(node)
     harms = [lambda _: None, stage.put_back, stage.wipe]

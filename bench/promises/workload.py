@@ -60,6 +60,7 @@ class Study:
 
 _MARKS = 'clip_norm = "none"\nexact_metrics = true\n[metrics]\nmark = "sum"'
 _PRIVACY = (
+    "running_variances = []\nrunning_means = []\n"
     f'least_training_s = 1\n[privacy]\nunit = "hospital"\nepsilon = {EPSILON}\ndelta = {DELTA}\n'
     "clip = 1.0\nuploads = 70"
 )
