@@ -2161,3 +2161,5 @@ These rules of `bench/promises` changed with the new encoding. They await a seco
 | `kept.no_abort`, `kept.receipt_is_durable` | **Weaker by one attempt.** They excuse a round that the new rule `repeats.have_a_cause` finds rightly repeated. With steady updates that is only the first version's attempt with samples. Its receipts still may not be voided. | [The manual](../docs/encoding.md#when-a-round-is-repeated) now begins so. |
 | `again.all_train_for_a_cause` | Stricter. A repeat for `no_levels`, `misfit` or `failed_check` is no cause. | Each follows an opened sum, so the old rule would have excused a new training. |
 | `kept.receipt_is_durable` | Stricter. Every opened sum must have all sites, and not only a saved one. | It then covers attempts with only samples. |
+| `again.serves_one_version`, `again.all_train_for_a_cause` | An amendment of only the server's optimizer no longer ends a training. That is **weaker** in the first rule, and stricter in the second. | `optimizers` failed on it. [The manual](../docs/protocol.md#sending-an-update-again) ends a training only if the trainers' inputs change. |
+| `storm` | It aims at no study that has ended. | `one-agent-for-all` waited for a round of a stopped study. |

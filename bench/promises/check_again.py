@@ -28,11 +28,23 @@ def check_again(lines: list[Row], trainings: Trainings, has_restarted: HasRestar
     lines = lines[max(upgrades, default=0) :]
     for study in sorted({line["study"] for line in lines if line["kind"] == "invited"}):
         own = [line for line in lines if line.get("study", study) == study]
-        _check_attempts(own, found)
+        _check_attempts(_without_server_amendments(own), found)
         _check_uploads(study, own, trainings, found)
         _check_calls(study, own, trainings, has_restarted, found)
     found.figures["further attempts"] = sum(bool(line.get("training")) for line in lines)
     found.figures["trainers called again"] = sum(len(calls) - 1 for calls in trainings.calls.values())
+
+
+def _without_server_amendments(lines: list[Row]) -> list[Row]:
+    """An amendment that changes only the server's optimizer gives the trainers nothing new."""
+    kept, settings = list[Row](), None
+    for line in lines:
+        before, settings = (
+            settings,
+            line["settings"] | {"optimizer": None} if "settings" in line else settings,
+        )
+        kept += [] if line["kind"] == "amended" and before == settings else [line]
+    return kept
 
 
 def _check_attempts(lines: list[Row], found: Findings) -> None:
