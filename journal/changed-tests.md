@@ -2123,8 +2123,8 @@ The count of revisions and the planted bug `no-resend` already have a second rea
 | The tests of `ring-rows` | They moved to `proofs/src/ring/tests`. Those of totals, batches, noise and decoding moved to `proofs/src/tests/ring_rows.rs`, which uses the public types. The checks on bands that a caller commits went with that call. | The crates are one. The vectors are unchanged. |
 | The verifier's two tests of inquests into wraps, and the ledger's two | Such an inquest is a flaw, and no site is excused without sitting out. | Stricter |
 | `a_false_question_about_a_narrow_row_is_refused_…` | It expects the refusal `NarrowWords`. | The row is refused before the masks are compared. |
-| `test_every_node_counts_and_logs_an_inquest` | It checks the lines of repeated rounds, and that no inquest is counted. `floods/flips.rs` checks the counts of an inquest. **No test reads the log line of an inquest now.** | Honest sites can no longer cause one. |
-| The simulator's tests of large models that count aborted rounds | They leave out attempts that were planned to send only samples. | Those lose nothing. |
+| `test_every_node_counts_and_logs_an_inquest` | It checks the lines of repeated rounds, and that no inquest is counted. `floods/flips.rs` checks the counts of an inquest. The simulator's `every_node_logs_an_inquest_once_…` checks its log line. | Honest sites can no longer cause one. |
+| The simulator's tests of large models that count aborted rounds | They leave out attempts that were planned to send only samples: one, and one more for each new bound. | Those lose nothing. |
 | `narrow_words_keep_each_precision_in_few_bits_and_tenfold_changes_repeat_no_round` | **Weaker:** each of the three tenfold changes may cost one upload, but no training. **Stricter:** six bits fewer, in version 1 too. | The new encoding trades headroom for a second upload. |
 | The four tests in `floods/resuming.rs` | Their models have many small tensors and half as many values. The uploads are about as long as before. | A large tensor sends only samples in the first round. |
 | `standby_copies.toml` and `aggregators.toml` | Their models have about twice as many values, so that the first uploads are as long as before. The checks are the same. | With half the bits, no upload went to the aggregator, and the thin uploads had not reached their second chunk. Both tests failed. |

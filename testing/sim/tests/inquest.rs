@@ -5,8 +5,9 @@
 mod playing;
 
 use std::collections::BTreeSet;
+use std::fs;
 
-use playing::{pass_and_read, pass_text_and_read, pass_with_audit, rounds_lost};
+use playing::{pass_and_read, pass_text_and_read, pass_with_audit, play, rounds_lost};
 use serde_json::{Value, json};
 
 /// Half of the hospitals have a thousand times the records of the others. The bound is learned in the first round.
@@ -90,6 +91,33 @@ fn ring_rows_outlast_a_restart_a_leader_and_a_flipped_bit_and_their_spoiler_is_n
     assert_eq!(report["suspended"], json!([]));
     // Only the cheat's team has trained in vain.
     assert!(report["trainings_repeated"].as_u64() <= Some(3), "{report:#}");
+}
+
+#[test]
+fn every_node_logs_an_inquest_once_with_its_line_and_its_round() {
+    let scenario = "seed = 1
+        study = { enrolled = 6, invited = 6, quorum = 4, rounds = 4, replicas = 3, colluders = 1 }
+        declared = { median_training_s = 60.0 }
+        training = { median_s = 0.3, p99_over_median = 1.1 }
+        model.tensors = [{ name = 'dense', shape = [1000], dist = 'normal', scale = 1e-4 }]
+        garbage = [{ round = 2, kinds = ['boost_behind_honest_commitments'] }]
+        expect = { saved_versions = 4, give_up_after_s = 300 }";
+    let folder = tempfile::tempdir().unwrap();
+    let [path, run] = ["scenario.toml", "run"].map(|name| folder.path().join(name));
+    fs::write(&path, scenario).unwrap();
+    let (output, report) = play(&path, &["--keep".as_ref(), &run]);
+    assert!(output.status.success(), "{report:#}");
+    let lines_with = |file: &str, words: &str| {
+        let text = fs::read_to_string(run.join(file)).unwrap();
+        Vec::from_iter(text.lines().filter(|line| line.contains(words)).map(String::from))
+    };
+    let opened: Value =
+        serde_json::from_str(&lines_with("audit/node-1.jsonl", "inquest_opened").concat()).unwrap();
+    let expected = format!(r#"seq={} study="simulation" round={} "#, opened["seq"], opened["round"]);
+    for node in 1..=3 {
+        let lines = lines_with(&format!("logs/node-{node}.log"), "opened an inquest");
+        assert!(lines.len() == 1 && lines[0].contains(&expected), "{lines:?}");
+    }
 }
 
 #[test]
