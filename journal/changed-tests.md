@@ -2163,3 +2163,11 @@ These rules of `bench/promises` changed with the new encoding. They await a seco
 | `kept.receipt_is_durable` | Stricter. Every opened sum must have all sites, and not only a saved one. | It then covers attempts with only samples. |
 | `again.serves_one_version`, `again.all_train_for_a_cause` | An amendment of only the server's optimizer no longer ends a training. That is **weaker** in the first rule, and stricter in the second. | `optimizers` failed on it. [The manual](../docs/protocol.md#sending-an-update-again) ends a training only if the trainers' inputs change. |
 | `storm` | It aims at no study that has ended. | `one-agent-for-all` waited for a round of a stopped study. |
+
+## Studies behind proxies, after turned pieces
+
+| Test | Change | Why |
+|---|---|---|
+| `Alliance.finish` | **Weaker for one element.** The tensor's norm must be within 0.001, and each element within 0.005, where each had to be within 0.001. | The promise is about the norm. The old encoding had bits to spare, and now 3 elements of a million were 0.0011 off. |
+| The two studies through Squid | They allow a first round that only measured. Any other abort still fails them. | A large model's first attempt sends only samples. |
+| The broken upload behind a balancer | Twice the parameters, and two bytes for each. | The upload keeps its 8 MB, and the same quarter of slack. |

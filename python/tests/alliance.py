@@ -98,11 +98,18 @@ class Alliance(contextlib.ExitStack):
             assert self.processes[site].wait(TIMEOUT_S) == 0, self.log(site)
         version = self.operate("model get --out last.safetensors")["version"]
         weights = wardround.load_model(self.folder / "last.safetensors")["w"]
-        np.testing.assert_allclose(weights, version * STEP, rtol=1e-3)
+        # The precision is that of the whole tensor. Rounding alone leaves no element far from it.
+        assert np.sqrt(np.mean((weights - version * STEP) ** 2, dtype=np.float64)) <= 1e-3 * version * STEP
+        np.testing.assert_allclose(weights, version * STEP, rtol=5e-3)
 
     def audit(self, kind: str) -> list[dict]:
         lines = self.attempt(f"audit export --kit operator --kind {kind}", check=True).stdout.splitlines()
         return list(map(json.loads, lines))
+
+    def lost_rounds(self) -> list[dict]:
+        """The aborted rounds, but for a first one that only measured a large model's steps."""
+        measured = [line["round"] for line in self.audit("recalibrated") if line["cause"] == "no_levels"]
+        return [line for line in self.audit("aborted") if line["round"] != 1 or 1 not in measured]
 
     def operate(self, line: str):
         return self.run(f"{line} --kit operator --timeout {TIMEOUT_S}s")

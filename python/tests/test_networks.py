@@ -27,7 +27,7 @@ def test_a_study_runs_through_squid(alliance):
     alliance.start_study(parameters=1_000_000)
     alliance.start_sites(HTTPS_PROXY=f"http://mercy:secret@127.0.0.1:{squid}")
     alliance.finish()
-    assert not alliance.audit("aborted")
+    assert not alliance.lost_rounds()
 
 
 def test_one_outbound_port_is_enough_through_squid_and_then_haproxy(alliance):
@@ -37,11 +37,11 @@ def test_one_outbound_port_is_enough_through_squid_and_then_haproxy(alliance):
     alliance.start_study(parameters=1_000_000)
     alliance.start_sites(HTTPS_PROXY=f"http://mercy:secret@127.0.0.1:{start_squid(alliance, [port])}")
     alliance.finish()
-    assert not alliance.audit("aborted")
+    assert not alliance.lost_rounds()
 
 
 def test_behind_a_balancer_a_broken_upload_goes_on_at_the_node_that_has_its_start(alliance):
-    parameters = 2_000_000
+    parameters = 4_000_000
     alliance.start_nodes()
     behind_haproxy(alliance)
     alliance.start_study(parameters, rounds=1)
@@ -49,9 +49,9 @@ def test_behind_a_balancer_a_broken_upload_goes_on_at_the_node_that_has_its_star
         alliance.start_sites(WARDROUND_PROXY=firewall.url)
         alliance.finish()
     assert firewall.connections_lost >= 5 * len(SITES)
-    # In this round each parameter takes one word. The lower limit notices if that ever changes.
-    uploads = 4 * parameters * len(SITES)
-    assert uploads <= firewall.bytes_sent < uploads + parameters * len(SITES)
+    # In this round each parameter takes two bytes. The lower limit notices if that ever changes.
+    uploads = 2 * parameters * len(SITES)
+    assert uploads <= firewall.bytes_sent < 1.25 * uploads
 
 
 @pytest.mark.parametrize("fault", ["killed", "frozen", "cut_off"])
