@@ -20,6 +20,9 @@ use crate::env::studies::{StudyNumber, about};
 use crate::env::{self, Phase, STEP};
 use crate::history::Export;
 
+/// A study that has gone back to a model on which a site was clipped keeps that bound. If the updates have drifted beyond it
+/// for good, the study waits for the root by design.
+const ROOT_FREES_A_BOUND_AFTER: Duration = Duration::from_secs(60);
 const LOOKS_FOR_A_PAUSE: Duration = Duration::from_secs(2);
 const TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -96,12 +99,19 @@ async fn start_studies() -> Result<(), Error> {
 }
 
 async fn end_pauses_and_waits() {
+    let mut held_for = Duration::ZERO;
     loop {
         sleep(LOOKS_FOR_A_PAUSE).await;
         if env::with(|env| env.log.study().is_some_and(|study| study.paused())) {
             operate(env::with(|env| env.cast.steer(Steering::Resume))).await;
         }
         upkeep::go_on_if_stopped_early().await;
+        held_for =
+            if upkeep::is_held_by_a_fixed_bound() { held_for + LOOKS_FOR_A_PAUSE } else { Duration::ZERO };
+        if held_for >= ROOT_FREES_A_BOUND_AFTER {
+            upkeep::revise_and_free(true).await;
+            held_for = Duration::ZERO;
+        }
     }
 }
 

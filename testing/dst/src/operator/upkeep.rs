@@ -118,6 +118,19 @@ async fn amend() {
 
 /// The new terms allow a shorter time box. Every hospital approves them at once, and its agent has yet to learn of them.
 async fn revise() {
+    revise_and_free(false).await;
+}
+
+pub fn is_held_by_a_fixed_bound() -> bool {
+    env::with(|env| {
+        let wait =
+            env.log.study().and_then(|it| it.retry_wait(env.log.ledger.roster(), env.true_time(), |_| true));
+        matches!(wait, Some(RetryWait::FixedBound { .. }))
+    })
+}
+
+/// With `frees_the_bound` it is the revision that the runbook gives for that wait, which only the root may sign.
+pub async fn revise_and_free(frees_the_bound: bool) {
     steer(|env, study| {
         let old = &study.charter.body;
         // It may replace the proposal for which a restored study's teams wait.
@@ -128,15 +141,15 @@ async fn revise() {
             number: old.revision_number() + 1,
             predecessor: old.terms_digest(),
             settings: study.settings().clone(),
-            exposes: if lacks_teams { Exposed::EverySite } else { Exposed::NOBODY },
-            renews_teams: lacks_teams,
+            exposes: if lacks_teams || frees_the_bound { Exposed::EverySite } else { Exposed::NOBODY },
+            renews_teams: lacks_teams || frees_the_bound,
             began_as_v1: false,
         };
         let (signed_at, least_training_ms) = (env.true_time(), old.least_training_ms - 1);
         let charter =
             Charter { signed_at, least_training_ms, revision: Some(revision.into()), ..old.clone() };
         env.cast.approve_revision(&charter);
-        Steering::Revise(match env.cast.lead_kit() {
+        Steering::Revise(match env.cast.lead_kit().filter(|_| !frees_the_bound) {
             Some(lead) => lead.key.sign(charter).into(),
             None => env.cast.root.sign(charter).into(),
         })
