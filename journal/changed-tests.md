@@ -2150,6 +2150,9 @@ The count of revisions and the planted bug `no-resend` already have a second rea
 | `a_tensor_that_would_round_to_zeros_…`, and that check in `no_plan_has_an_honest_site_…` | Gone | The forced ±1 is gone. `a_piece_whose_sampled_values_are_all_zero_…` and `a_scalars_step_is_not_lost_…` cover what it did. |
 | `an_optimizer_that_is_more_sensitive_…` | Gone | `turning/optimizers.rs` does that with the real optimizers. |
 | `under_any_plan_a_site_gives_a_true_answer_…` | Its plans have wide words. | No inquest asks about others. |
+| `a_site_cannot_cancel_the_marks_…` | **Weaker.** It forges the samples too, which may cost three repeats and not one. | A large idle tensor first gets words, and then digits. |
+| `the_finest_plan_keeps_every_model_…` | A model of over 2^30 values need not have twice its integers. | Its filling leaves no room for a digit. |
+| The operated seeds of the deterministic simulation | The root signs the runbook's revision once `status` has shown the wait for a fixed bound for a minute. The limit of 20 rounds stays. | Seed 2000000027 went back to a model with a fixed bound, where its trainers' drift exceeded that for good. The documents say that such a study waits for the root. |
 | `no_plan_has_a_site_hold_words_…` | The words are 6 times the model, and not 9. | No plan makes them longer. |
 | `test_accuracy.py`, and `wardround plan`'s test of bits | They expect the round `no_levels`, and 16 and 10 bits in place of 24 and 17. | Stricter |
 ## The fourteenth independent check

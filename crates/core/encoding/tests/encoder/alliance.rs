@@ -7,7 +7,7 @@ use wardround_encoding::{
     Clipped, Contribution, Encoding, Repeat, Review, SAMPLE_WIDTH, Trained, Upload, bytes_of, compact,
     width_of,
 };
-use wardround_plan::{Forecast, Format, RepeatCause, SMALL_MODEL, Tensors, Terms, Weights};
+use wardround_plan::{Forecast, Format, Levels, RepeatCause, SMALL_MODEL, Tensors, Terms, Weights};
 use wardround_proofs::{Limits, Rows};
 use wardround_words::Words;
 
@@ -59,6 +59,8 @@ pub struct Alliance {
     pub version: u64,
     /// An attempt that only measures the levels is not among them.
     pub repeats: Vec<(u64, RepeatCause)>,
+    /// The last version whose size reports called for another bound.
+    pub new_bound_in: u64,
     /// The large tensors that no honest site moves. A hostile one can have them named.
     pub idle: Vec<usize>,
     /// The tensors that the verdict has named, each with its version.
@@ -113,6 +115,7 @@ impl Alliance {
             sums: vec![Vec::new(); weights.len()],
             version: 1,
             repeats: Vec::new(),
+            new_bound_in: 0,
             idle: Vec::new(),
             unresolved: Vec::new(),
             error: 0.0,
@@ -181,6 +184,12 @@ impl Alliance {
     ) -> Result<Saved, RepeatCause> {
         let mut played = self.play(attempt, trainers, patch);
         if let Err(Repeat { cause: RepeatCause::NoLevels, next }) = played {
+            let has_new_bound = self.new_bound_in == self.version;
+            let was_idle = |levels: &Levels| levels.pieces.iter().all(|it| it.lifted() == 0.0);
+            assert!(
+                has_new_bound || self.forecast.planner.levels.as_ref().is_none_or(was_idle),
+                "a small model has waited for samples"
+            );
             self.forecast = next;
             played = self.play(attempt, trainers, patch);
         }
@@ -188,6 +197,9 @@ impl Alliance {
             self.forecast = next;
             self.forecast.plan.clipping.is_fixed &= !(self.root_waives && cause == RepeatCause::BoundsFixed);
             self.repeats.push((self.version, cause));
+            if !matches!(cause, RepeatCause::Misfit | RepeatCause::FailedCheck) {
+                self.new_bound_in = self.version;
+            }
             cause
         })
     }

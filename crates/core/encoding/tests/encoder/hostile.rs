@@ -138,7 +138,7 @@ fn a_false_mark_on_a_large_idle_tensor_makes_an_upload_at_most_four_times_as_lon
     let trainers = alliance.trainers(|_, tensor| [1e-3, 0.0][tensor]);
     let usual = (0..3).map(|_| alliance.save(&trainers).bits_up).last().unwrap();
     let forced = alliance.save_with(&trainers, |_, encoding, sent| sent.mark(encoding, 1)).bits_up;
-    assert!(forced <= 320.0, "{forced} bits are more than the documents admit");
+    assert!(forced <= 192.0, "{forced} bits are more than the documents admit");
     assert!(forced <= 4.0 * usual, "known issue: repeats-on-purpose: {forced} bits a value, against {usual}");
 }
 
@@ -156,15 +156,16 @@ fn a_site_cannot_buy_a_repeat_for_each_of_many_large_idle_tensors() {
 }
 
 #[test]
-fn a_site_cannot_cancel_the_marks_of_others_and_a_false_one_costs_one_repeat() {
+fn a_site_cannot_cancel_the_marks_of_others_and_a_false_one_costs_few_repeats() {
     for (step, forged) in [(1e-28, -5), (0.0, 1)] {
         let mut alliance = Alliance::new(&UNEVEN, &LENGTHS, 1.0);
         let trainers = alliance
             .trainers(|task, tensor| if tensor == 0 { 1e-3 } else { step * f64::from(task.site != 0) });
         for _ in 0..20 {
-            alliance.save_with(&trainers, |_, _, sent| sent.samples[1..4].fill(forged));
+            alliance.save_with(&trainers, |_, _, sent| sent.samples[1..].fill(forged));
         }
-        alliance.assert_accurate(1);
+        alliance.idle = Vec::from_iter((step == 0.0).then_some(1));
+        alliance.assert_accurate(3);
     }
 }
 

@@ -88,7 +88,7 @@ fn the_finest_plan_keeps_every_model_within_the_limits_of_an_upload() {
             terms.tensors.iter_mut().for_each(|extent| extent.format = format);
             let plan = Plan { words: Words::Wide, digits: vec![u8::MAX; tensors], ..Plan::default() };
             let encoding = Encoding::new(&terms, &plan, Weights::of(vec![100; sites])).unwrap();
-            assert!(encoding.layout().values() >= (tensors * len) as u64);
+            assert!(encoding.layout().values() >= (2 * (tensors * len) as u64).min(Layout::MAX_VALUES / 2));
             // A peer takes a batch of up to 64 GiB, which also has 32 bytes for each row of each site.
             let commitments = 32 * (encoding.layout().row_count() * sites) as u64;
             assert!(wardround_encoding::bytes_of(encoding.layout()) + commitments < 1 << 36);

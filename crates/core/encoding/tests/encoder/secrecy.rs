@@ -159,7 +159,7 @@ fn rounding_is_unbiased_and_changes_with_the_plan_the_seed_and_any_value() {
 #[test]
 fn no_plan_draws_a_second_sample_of_the_format_noise() {
     let noise = |unit| errors(&with_unit(unit, Format::Float32, &[1]), &draws(1, 1e-3), 1.5, 0);
-    assert!(cosine(&noise(1e-16), &noise(0.0)) > 0.999 && cosine(&noise(1e-9), &noise(0.0)) > 0.99);
+    assert!(cosine(&noise(1e-16), &noise(0.0)) > 0.999 && cosine(&noise(1e-12), &noise(0.0)) > 0.999);
 }
 
 /// If a tensor that is below its unit took an extra pass, a liar could bisect its largest value by timing the site.

@@ -2,7 +2,7 @@
 
 use wardround_plan::Format;
 
-use crate::alliance::{Alliance, LENGTHS, UNEVEN};
+use crate::alliance::{Alliance, LENGTHS, UNEVEN, relative_error};
 
 #[test]
 fn steps_down_to_1e_minus_36_are_accurate_under_every_limit_with_any_weights() {
@@ -40,6 +40,15 @@ fn a_large_tensor_whose_step_is_too_small_for_its_digits_is_named_in_every_versi
         alliance.run(3, |_, _| tiny);
         assert_eq!(alliance.unresolved, [(1, 0), (2, 0), (3, 0)], "{tiny:e}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: unresolved-steps")]
+fn a_tiny_float64_step_of_a_large_tensor_is_accurate() {
+    let mut alliance = Alliance::new(&UNEVEN, &[1100, 1, 40], 4.0);
+    alliance.terms.tensors.iter_mut().for_each(|extent| extent.format = Format::Float64);
+    let saved = alliance.run(3, |_, _| 1e-50);
+    assert!(relative_error(&saved.step[0], &saved.truth[0]) <= 1e-3, "known issue: unresolved-steps");
 }
 
 #[test]

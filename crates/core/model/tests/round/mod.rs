@@ -51,6 +51,11 @@ impl Study {
                     return next;
                 }
                 Err(Repeat { cause, next }) => {
+                    assert!(
+                        cause != RepeatCause::NoLevels
+                            || self.forecast.planner.levels.is_none()
+                            || !self.repeats.is_empty()
+                    );
                     self.repeats.extend((cause != RepeatCause::NoLevels).then_some(cause));
                     self.forecast = next;
                 }

@@ -22,6 +22,7 @@ pub fn lying_plans() -> Vec<Plan> {
             ..Plan::default()
         });
     }
+    plans.push(Plan { words: Words::Samples, ..Plan::default() });
     plans
 }
 
