@@ -129,7 +129,7 @@ def test_clipping_a_repeat_and_wider_uploads_show_everywhere_that_people_look(pa
         page.goto(cluster.start_dashboard())
         sentences = {
             "clipping": "So far 3 versions had an outlier",
-            "repeats": "Round 2 was repeated, because an update was far larger than the others",
+            "repeats": "Round 3 was repeated, because an update was far larger than the others",
             "uploads": "MB and a proof for the last version, which is",
         }
         for row, sentence in sentences.items():
@@ -150,8 +150,8 @@ def test_clipping_a_repeat_and_wider_uploads_show_everywhere_that_people_look(pa
         def warned(words: str) -> list[int]:
             return [len(re.findall(f"WARN.*{words}", cluster.log(f"site-{site}"))) for site in range(4)]
 
-        # It was clipped in the repeated round too.
-        assert warned("far larger than the other sites'") == [4, 0, 0, 0]
+        # It was clipped in the repeated round too, and in the one that measured the levels after it.
+        assert warned("far larger than the other sites'") == [5, 0, 0, 0]
         assert warned("few distinct values in `trunk`") == [0, 0, 1, 0]
 
 

@@ -272,7 +272,7 @@ mod tests {
     #[test]
     fn a_large_model_takes_the_bits_that_its_precision_needs_however_it_is_clipped() {
         for clip_norm in ["outliers", "none", "median", "0.5"] {
-            for (precision, up, down) in [(0.001, 17.5, 11.0), (0.1, 11.5, 5.0)] {
+            for (precision, up, down) in [(0.001, 17.5, 12.0), (0.1, 11.5, 5.0)] {
                 let flags = "--sites 12 --invite 12 --quorum 9 --parameters 8000000";
                 let it = forecast(&format!("{flags} --clip-norm {clip_norm} --precision {precision}"));
                 let bits = [it.site_first_up_mb, it.site_up_mb, it.site_down_mb];
