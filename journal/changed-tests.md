@@ -2128,6 +2128,7 @@ The count of revisions and the planted bug `no-resend` already have a second rea
 | `narrow_words_keep_each_precision_in_few_bits_and_tenfold_changes_repeat_no_round` | **Weaker:** each of the three tenfold changes may cost one upload, but no training. **Stricter:** six bits fewer, in version 1 too. | The new encoding trades headroom for a second upload. |
 | The four tests in `floods/resuming.rs` | Their models have many small tensors and half as many values. The uploads are about as long as before. | A large tensor sends only samples in the first round. |
 | `standby_copies.toml` and `aggregators.toml` | Their models have about twice as many values, so that the first uploads are as long as before. The checks are the same. | With half the bits, no upload went to the aggregator, and the thin uploads had not reached their second chunk. Both tests failed. |
+| The large models of the site's test rig, and `every_field_of_the_site_events_…` | The rig's plan gives a large model words of about 32 bits, as long as before. The second test records two more studies, whose plans have levels and digits, and expects noise from `plan.words` in place of `has_safe_widths`. | The default plan now sends only samples, and the plan has new fields. |
 | The simulator's events that happen once from `mid_upload` on, and forged uploads | They wait for the first attempt with words. A `spike` in narrow words is at most `max_abs_update`. | They would otherwise hit an upload of a few kilobytes. |
 | `proofs.spoiler_is_named` in `bench/promises` | **Weaker.** It passes over a round that ended as `failed_check`. | As in the first row |
 | `every_field_of_the_site_events_is_refused_…` | It does not change `ring_runs`. | A statement with ring rows in 64-bit words cannot be read. |

@@ -146,7 +146,7 @@ fn every_field_of_the_site_events_is_refused_or_gives_noise_or_is_harmless() {
     assert_eq!(&ignored - &harmless, [].into(), "check or bind these, or add them to HARMLESS with a reason");
     assert_eq!(&harmless - &ignored, [].into(), "remove these from HARMLESS");
     // A site cannot tell these from the truth, so they show that the careful lies get as far as an upload.
-    let unknowable = [".events[].Invited.base.hash", ".events[].Placement.context.plan.has_safe_widths"];
+    let unknowable = [".events[].Invited.base.hash", ".events[].Placement.context.plan.words"];
     assert!(fields_with(Outcome::Noise).is_superset(&unknowable.into()));
 }
 

@@ -3,14 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use wardround_fixtures::{CurrentStudy, zeros};
+use wardround_ledger::{Command, Decision};
 use wardround_model::{DType, Model, Tensor, Trained, Update};
+use wardround_plan::{Forecast, Levels, RepeatCause, Size, Words};
 use wardround_protocol::{
     Charter, Enclosed, Invitation, KeepUp, KeptVersions, Placement, Restoration, SiteEvent, SiteEvents,
     Stage, Steering, StudyVersion, Training,
 };
-use wardround_secagg::Secrets;
+use wardround_secagg::{Pass, Secrets};
 use wardround_site::machine::{Effect, Input, TrainJob};
-use wardround_words::Words;
 
 use crate::alliance::{Alliance, ELEMENTS};
 use crate::hospital::Hospital;
@@ -100,8 +101,23 @@ impl Recording {
         let mut voting = Alliance::new(5, &format!("{STUDY}best = {{ metric = 'loss' }}\n"));
         voting.flips = 2;
         voting.save(2);
+
+        // Only a large model's plan has levels and further digits. The leader may give them to a small one too.
+        let levels = Levels { pieces: vec![Size::at_least(1.0)], extra_bits: 1 };
+        let planned = [Words::Shown(levels.clone()), Words::Forecast(levels)].map(|words| {
+            let mut alliance = Alliance::new(5, STUDY);
+            alliance.run_until(|it| it.ledger.can_review());
+            let mut next = Forecast::default();
+            (next.plan.words, next.plan.digits) = (words, vec![1]);
+            let decision = Decision::Repeat { after: Pass::Reports, cause: RepeatCause::Misfit, next };
+            alliance.apply(Command::Decide { term: 1, study: alliance.study(), round: 1, decision });
+            alliance.flips = 1;
+            alliance.save(1);
+            alliance
+        });
         [alliance, voting, with_median, gone_back, heir, noised, in_teams]
             .into_iter()
+            .chain(planned)
             .flat_map(Self::of)
             .collect()
     }
@@ -249,7 +265,7 @@ fn without_own_masks(bytes: &[u8], placement: &Placement, charter: &Charter, sec
     let (masker, mut rest) = (own.masker(format.layout()), Vec::new());
     for (index, row) in format.rows().map(|index| (index, format.row(index))) {
         let mut words = format.words(index, &bytes[row.bytes.start as usize..row.bytes.end as usize]);
-        let mut mask = Words::zeros(row.width, row.len);
+        let mut mask = wardround_words::Words::zeros(row.width, row.len);
         masker.apply(index, &mut mask);
         words.subtract(&mask);
         rest.extend(words.as_bytes());

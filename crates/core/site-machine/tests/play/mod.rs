@@ -418,12 +418,24 @@ impl Play {
             weights: cohort.weights(),
             plan: wardround_plan::Plan {
                 rotation: *self.invitation.base.hash.as_bytes(),
+                words: self.words(),
                 ..Default::default()
             },
             is_scoring: self.invitation.is_scoring,
             rotation: self.invitation.charter.body.privacy.map(|_| Digest::of(b"the rotation's seed")),
         };
         Formed { cohort, context }
+    }
+
+    /// A large model gets words of about 32 bits, since the default plan would have it send only samples.
+    fn words(&self) -> wardround_plan::Words {
+        use wardround_plan::{LIFT, Levels, SMALL_MODEL, Size, Words};
+        let parameters = self.model.layout().parameters();
+        if parameters <= SMALL_MODEL {
+            return Words::default();
+        }
+        // A piece past the end of the list would have no words, and the shortest piece has 1,024 values.
+        Words::Shown(Levels { pieces: vec![Size::at_least(LIFT); parameters.div_ceil(1024)], extra_bits: 16 })
     }
 
     pub fn ring_index_of(&self, formed: &Formed, site: usize) -> RingIndex {
