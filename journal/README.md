@@ -686,6 +686,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A member could add about 40 MB of audit lines a day](bug-member-fills-the-log.md)
 - [A missing site holds a round for a day, or a study of named sums for good](bug-required-site-missing.md)
 - [A step misses its precision if the mean nearly cancels the server's momentum](bug-cancelled-momentum.md)
+- [An extremely small step of a large tensor is saved outside its precision](bug-unresolved-steps.md)
 - [Once all nodes have restarted, `status` forgets why an agent has exited](bug-cause-is-forgotten.md)
 - [A named sum can show a single patient](bug-sums-show-patients.md)
 - [A needed holder that withholds its shares is not shut out](bug-unnamed-holders.md)

@@ -11,6 +11,6 @@ Three sites sent three equal means of 120,000 float32 values under FedAvgM with 
 
 So it takes a mean that matches the velocity to three parts in a thousand, in a tensor too large for 64 bits. The error is about four millionths of the earlier steps' size. We have seen it only with crafted updates, and have not tried FedAdam or FedYogi.
 
-No fix was tried. More bits for optimizers with a state would move the threshold, and not remove it. The table is from release 0.5.0. [Turned pieces](turning.md#in-the-protocol) take four more bits under such an optimizer, which keeps the threshold about there.
+No fix was tried. More bits for optimizers with a state would move the threshold, and not remove it. The table is from release 0.5.0. [Turned pieces](turning.md#in-the-protocol) take four more bits under such an optimizer, but [an outside test](trying-turning-and-mandates.md#the-steps) still found the limit near a 110-fold fall, where the table has it beyond 200-fold.
 
 The test is `test_cancelled_momentum.py`.

@@ -2156,6 +2156,8 @@ The count of revisions and the planted bug `no-resend` already have a second rea
 | The operated seeds of the deterministic simulation | The root signs the runbook's revision once `status` has shown the wait for a fixed bound for a minute. The limit of 20 rounds stays. | Seed 2000000027 went back to a model with a fixed bound, where its trainers' drift exceeded that for good. The documents say that such a study waits for the root. |
 | `no_plan_has_a_site_hold_words_…` | The words are 6 times the model, and not 9. | No plan makes them longer. |
 | `test_accuracy.py`, `test_clipping_a_repeat_…`, and `wardround plan`'s test of bits | They expect the round `no_levels`, and fewer bits up. The plan has 12 bits down, and had 11. | The upload leaves less of the precision. |
+| `test_accuracy.py`, and `wardround plan`'s test of bits | They expect the round `no_levels`, and 16 and 10 bits in place of 24 and 17. | Stricter |
+
 ## The fourteenth independent check
 
 These rules of `bench/promises` changed with the new encoding. They await a second reader.
