@@ -100,7 +100,7 @@ class Alliance(contextlib.ExitStack):
         weights = wardround.load_model(self.folder / "last.safetensors")["w"]
         # The precision is that of the whole tensor. Rounding alone leaves no element far from it.
         assert np.sqrt(np.mean((weights - version * STEP) ** 2, dtype=np.float64)) <= 1e-3 * version * STEP
-        np.testing.assert_allclose(weights, version * STEP, rtol=5e-3)
+        np.testing.assert_allclose(weights, version * STEP, rtol=5e-3 if weights.size > 100_000 else 1e-3)
 
     def audit(self, kind: str) -> list[dict]:
         lines = self.attempt(f"audit export --kit operator --kind {kind}", check=True).stdout.splitlines()

@@ -83,6 +83,6 @@ def test_hospitals_in_containers_finish_a_study_of_the_compose_file_while_its_le
     assert status["version"] < ROUNDS
     wait_for(lambda: cli("status --kit olga")["finished"], "the study's end")
     assert cli("model get --kit olga --out last.safetensors")["version"] == ROUNDS
-    np.testing.assert_allclose(wardround.load_model(run / "last.safetensors")["w"], ROUNDS * STEP, rtol=5e-3)
+    np.testing.assert_allclose(wardround.load_model(run / "last.safetensors")["w"], ROUNDS * STEP, rtol=1e-3)
     backed_up = f"has {ROUNDS + 1} versions"
     wait_for(lambda: backed_up in shell(folder, "docker compose logs backup 2>&1"), "the backup")
