@@ -2111,7 +2111,7 @@ The count of revisions and the planted bug `no-resend` already have a second rea
 
 ## Ring rows, and the end of wrap repair
 
-[The change](ring-rows-in-the-protocol.md) removed the repair of wraps and the inquest into narrow words. These rows await a second reader.
+[The change](ring-rows-in-the-protocol.md) removed the repair of wraps and the inquest into narrow words. [A second reader](#a-second-reading-of-turned-pieces-and-ring-rows) has judged these rows.
 
 | Test | Change | Why |
 |---|---|---|
@@ -2135,7 +2135,7 @@ The count of revisions and the planted bug `no-resend` already have a second rea
 
 ## Turned pieces
 
-[The new encoding](turning.md#in-the-protocol) replaced the headrooms, so many tests that count repeats allow more. Each still checks every saved step against `precision`. These rows await a second reader.
+[The new encoding](turning.md#in-the-protocol) replaced the headrooms, so many tests that count repeats allow more. Each still checks every saved step against `precision`. [A second reader](#a-second-reading-of-turned-pieces-and-ring-rows) has judged these rows.
 
 | Test | Change | Why |
 |---|---|---|
@@ -2160,7 +2160,7 @@ The count of revisions and the planted bug `no-resend` already have a second rea
 
 ## The fourteenth independent check
 
-These rules of `bench/promises` changed with the new encoding. They await a second reader.
+These rules of `bench/promises` changed with the new encoding. [A second reader](#a-second-reading-of-turned-pieces-and-ring-rows) has judged them.
 
 | Rule | Change | Why |
 |---|---|---|
@@ -2177,3 +2177,51 @@ These rules of `bench/promises` changed with the new encoding. They await a seco
 | `Alliance.finish` | **Weaker for one element.** The tensor's norm must be within 0.001, and each element within 0.005, where each had to be within 0.001. | The promise is about the norm. The old encoding had bits to spare, and now 3 elements of a million were 0.0011 off. |
 | The two studies through Squid | They allow a first round that only measured. Any other abort still fails them. | A large model's first attempt sends only samples. |
 | The broken upload behind a balancer | Twice the parameters, and two bytes for each. | The upload keeps its 8 MB, and the same quarter of slack. |
+
+## A second reading of turned pieces and ring rows
+
+A language model that wrote none of these changes read the changed tests from "The shelf" on, and those that had no row. It judged them by reading, and ran no Rust test and no study.
+
+### Looser than they needed to be
+
+| Test | What was lost | Now |
+|---|---|---|
+| The extreme steps in `tiny_steps.rs` and `model` | They expected a name in the log in place of an accurate step. The design had not chosen that. | It is [an open bug](bug-unresolved-steps.md), with the old case as its expected failure. |
+| `a_false_mark_on_a_large_idle_tensor_…` | It allowed 320 bits, where the manual admits 192. | Restored |
+| `a_site_cannot_cancel_the_marks_…` | It no longer forged anything in a large tensor. | It forges the samples too. |
+| `no_plan_draws_a_second_sample_of_the_format_noise` | Its only case with pieces needed a cosine of 0.99, and not 0.999. | Restored |
+| `the_finest_plan_keeps_every_model_…` | Any plan passed its check that the finest one has digits. | Restored where a digit fits |
+| The site's lying plans | They lacked the plan with only samples. | Added |
+| The studies of `encoder`, `model` and the simulator | Any number of attempts with only samples went uncounted. | They are limited to a first one and those after a new bound. `model` allows one after any repeat. |
+| The log line of an inquest | No test read it. | Restored in the simulator |
+| `Alliance.finish` and `in_containers.py` | Models without pieces also got 0.005 for each element, and the second had no check of the norm. | They have 0.001 again. |
+| `a_sum_has_its_parent_and_uploads_…` | Its parent sum is now only in memory, and no sum has a single upload. | **Open.** The sites `0..2`, `2..3` and `3..4` would add onto a parent on disk again. |
+| The simulation's root, which frees a fixed bound | It does so in every seed. A study that came to that wait wrongly used to fail on progress, and is now rescued. | **Open.** It should act only where the trainers drift and the study has gone back. |
+
+### Weaker, as the design chose
+
+| Tests | Verdict |
+|---|---|
+| All that count repeats or bits | They allow far more second uploads, but hold each saved step to `precision`. The manual lacked the worst honest case, which is a second upload in every version if a tensor's only trainer is often absent. It has that now. No expected failure covers it, or the false samples that buy two uploads each time. Their bugs have one for other cases. |
+| Spoilers of narrow words, the false aggregator, and `proofs.spoiler_is_named` | They lose one more round, and a cheat that stops is not named. The counts are exact, nothing wrong is saved, and the open case has a strict expected failure. A false aggregator that stops has none of its own. |
+| `an_optimizer_with_a_state_costs_five_or_six_more_bits`, and the other widths in `turning` | They had no row. They pin the new widths as exactly as the old. |
+| The simulator's single faults and forged uploads | They still hit the uploads with words. So no forged upload meets an attempt with only samples there, and none of its faults from `mid_upload` on unless it comes in every attempt. The episode `faults_after_samples` covers a part of that. |
+
+### As strict
+
+| Tests | Why |
+|---|---|
+| Wrap repair, pardons, answers about narrow rows, and the forced ±1 | The mechanisms are gone. A wrapped sum is never saved, and a refusal does not depend on the values. The one known issue that left the README, a reboot before a wrap, is fixed: its replacement demands no suspension after three failed checks. |
+| The tests of `ring-rows` | The limit that is spent twice, noise, foreign seeds and the fuzzed statement all have their tests in `ring_rows.rs`. |
+| `retries.rs` | Equal factors are a finer check than equal integers, and the study checks each sum against those factors. |
+| The histories' checker, for mandates | It takes the end of a mandate for a stop, after which it still forbids new versions. Earlier seeds draw the same acts. |
+| The simulation's mean, for mandates | It takes the weights from the signed mandate, and not from the nodes. Its tolerance and earlier seeds are unchanged. |
+| The two tests of hashing | Stricter. They compare with plain BLAKE3 at more lengths, in both modes, and after three failed reads. |
+| `a_late_poll_gets_the_model_…` | It is new, and replaces nothing. Its second half also passes if the leader gives no answer, which shows no model either. |
+| The larger or reshaped models in `floods`, the scenarios, the site's rig and `test_networks.py` | They keep the uploads' lengths, and the limits on those. |
+| `bench/promises` | An attempt with samples is excused only by a rule of its own, and no unresolved tensor is. The server's optimizer is no input of a trainer, so its amendment need not end a training. |
+
+### The promises
+
+Beyond the design, the manual now admits two more things about large tensors. Their turned values are rounded once more to the model's format, which is of the size of the format noise, and we accept that. [A cancelled momentum](bug-cancelled-momentum.md) misses the precision after about half the fall that it took before, and stays an open bug and no exception.
+[The threat model](../docs/threat-model.md#what-one-sum-reveals) also gained a leak: with ring rows, a failed check shows that some site's part of a piece was far larger than the sum. It names no site. **It has no test, and is not among the known issues.**
