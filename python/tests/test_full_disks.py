@@ -94,10 +94,19 @@ def test_a_study_pauses_before_it_fills_the_disks_and_goes_on_after_archiving_or
     mishaps.start_agents("a", "b", "c")
 
     def pause_beyond(version: int) -> int:
-        return wait_for(
-            lambda: (it := mishaps.status())["room_wait"] and it["version"] > version and it["version"],
-            "a pause",
-        )
+        """Near the limit, a study also waits for the moment in which its last round's files are deleted."""
+
+        def paused_at() -> int | None:
+            status = mishaps.status()
+            return status["version"] if status["room_wait"] and status["version"] > version else None
+
+        def lasting_pause() -> int | None:
+            if first := paused_at():
+                # Each node measures its disk once a second, and remembers three figures.
+                time.sleep(4)
+            return first if first == paused_at() else None
+
+        return wait_for(lasting_pause, "a pause")
 
     first = pause_beyond(3)
     assert "paused for lack of room" in mishaps.attempt("status --kit operator", check=True).stdout
