@@ -118,7 +118,7 @@ async fn a_sum_has_its_parent_and_uploads_from_memory_and_disk_and_their_commitm
     let (staging, store, adder) = (staging(&folder), store(&other), Adder::new(SumTap::default()));
     let mut parent = None;
     // The first is an accumulator, in memory.
-    for sites in [0..2, 2..4] {
+    for sites in [0..2, 2..3, 3..4] {
         let uploads: Vec<_> =
             stream::iter(sites.clone()).then(|site| proven(&staging, &format, site)).collect().await;
         let len = commitments_of(&format, 0..sites.end.into()).end;
