@@ -44,6 +44,8 @@ Older entries use words that we have since replaced. [One word for one thing](wo
   - [A restore from before the first round forgets the weights of a study that needs all its sites](bug-restore-forgets-weights.md)
 - [A team's uploads wait for each other at the nodes](parking.md)
 - [Long uploads stay in memory, and share their sums](upload-memory.md)
+- [Teams take turns, and are added up in memory](accumulators.md)
+- [What an uploaded byte costs, and who owns it](upload-path.md)
 - [Deciding the retry rule](retry-rule.md)
 - [Opening the size histograms before the updates](votes-first.md)
 - [The inquest](inquest.md)

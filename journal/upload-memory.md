@@ -35,6 +35,8 @@ Our first rule waited only while most of the node's own uploads were still arriv
 
 ## What is left
 
+[Accumulators](accumulators.md) have since replaced the rule for the wait, and mended the first of these.
+
 - **Teams.** That scenario needs all its sites, so nothing is parked. An upload that [waits for its mates](parking.md) is still written, which is about two of every three in teams of three. So the goal is not met under teams. Parking in memory while there is room would be the next step.
 - Uploads over thin links still go to the disk, as they should.
 - We did not run 300 sites on separate machines.
