@@ -2,8 +2,8 @@
 
     python bench/upload_times.py python bench/flare/stages.py target/release/wardround
 
-It watches the files in the nodes' folders `batches`, so it works with any release. The time is that of the first 95% of a
-file, since the rest waits for the site's proof.
+It watches the files in the nodes' folders `batches`, so it works with any release. The time is that of the
+first 95% of a file, since the rest waits for the site's proof.
 """
 
 import os
@@ -19,7 +19,7 @@ LEAST_BYTES = 32 << 20
 
 
 def main() -> None:
-    # For each upload's key, when each of its files was first seen, and when it was nearly full.
+    # When each file of an upload was first seen, and when it was nearly full.
     began: dict[str, dict[Path, float]] = defaultdict(dict)
     filled: dict[Path, tuple[float, int]] = {}
     with tempfile.TemporaryDirectory() as root:
