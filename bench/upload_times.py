@@ -1,4 +1,4 @@
-"""Runs a command that starts nodes, and prints how long each large upload took to reach its node's disk and a peer's.
+"""Runs a command that starts nodes, and prints how fast large uploads reach the disks of two of them.
 
     python bench/upload_times.py python bench/flare/stages.py target/release/wardround
 
