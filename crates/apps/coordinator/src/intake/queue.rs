@@ -8,6 +8,7 @@
 //! affects only time and space: mates that end up at different nodes are [parked](super::parking) like any others.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -202,6 +203,14 @@ pub fn places(intake: &Intake) -> Places {
     }
     places.retain(|_, sites| !sites.is_empty());
     places
+}
+
+/// Whether the round's uploads take turns, and no working node has verified this site's.
+pub fn is_unsent(gossip: &Gossip, intake: &Intake, round: RoundId, site: &Name) -> bool {
+    let is_queued = |slot: &Arc<Slot>| slot.blob.round == round && slot.path == UploadPath::Queued;
+    !intake.staging.slot(site, round).is_some_and(|slot| slot.is_verified())
+        && !gossip.places_of(round, site).any(|place| place == Place::Verified)
+        && (gossip.has_places_in(round) || intake.staging.all().iter().any(is_queued))
 }
 
 /// There are none in a round that parks nothing.

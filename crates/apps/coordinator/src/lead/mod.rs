@@ -21,12 +21,12 @@ use wardround_protocol::{RoundId, Stage, Timing, Work};
 
 use self::finish::Finisher;
 use self::watch::Watch;
+use crate::intake::{Intake, queue};
 use crate::log::Log;
 use crate::log::lifecycle::Lifecycle;
 use crate::peers::gossip::Gossip;
 use crate::peers::presence::{Presence, TimeToMove};
 use crate::resources::signals::StudySignals;
-use crate::store::batches::BatchStore;
 use crate::store::shares::Shares;
 use crate::upkeep::reconfiguration::Reconfiguration;
 use crate::upkeep::space::Gauge;
@@ -42,7 +42,7 @@ pub struct Leader {
     pub presence: Arc<Presence>,
     pub watch: Watch,
     pub space: Arc<Gauge>,
-    pub batches: Arc<BatchStore>,
+    pub intake: Arc<Intake>,
     pub shares: Arc<Shares>,
     pub finisher: Arc<Finisher>,
     pub reconfiguration: Reconfiguration,
@@ -156,7 +156,7 @@ impl Leader {
 
     fn look(&self, ledger: &Ledger, study: Digest, scheduler: &mut Scheduler, now: Duration) -> Next {
         let mut inventories = self.gossip.inventories();
-        inventories.insert(self.log.boot_id, self.batches.ids());
+        inventories.insert(self.log.boot_id, self.intake.store.ids());
         let study = ledger.studies().get(study).expect("no study is ever removed");
         if study.round().is_none() && !self.space.allows_a_round(ledger, study) {
             return Next::LookIn(self.log.timing.report_interval());
@@ -201,6 +201,9 @@ impl Leader {
             alive: &inventories.keys().copied().collect(),
             since_node_failure,
             held: &inventories.into_values().flatten().collect(),
+            is_unsent: &|site| {
+                study.round().is_some_and(|it| queue::is_unsent(&self.gossip, &self.intake, it.id(), site))
+            },
             share_files: study.round().map_or(ShareFiles::AllHere, |round| self.shares.state_of(round)),
         };
         let command = scheduler.decide(study, ledger.roster(), &liveness);

@@ -364,7 +364,7 @@ impl Node {
             gossip: gossip.clone(),
             lifecycle: self.lifecycle.clone(),
             presence: self.presence.clone(),
-            batches: intake.store.clone(),
+            intake: intake.clone(),
             shares: self.shares.clone(),
             finisher: Arc::new(finisher),
             reconfiguration,

@@ -124,6 +124,11 @@ impl Gossip {
         Vec::from_iter(working.filter_map(|report| report.places.get(&round)?.get(site).copied())).into_iter()
     }
 
+    /// Whether this round's uploads take turns at some peer.
+    pub fn has_places_in(&self, round: RoundId) -> bool {
+        self.reports.borrow().values().any(|report| report.places.contains_key(&round))
+    }
+
     /// How many whole uploads wait for a verdict at the peers.
     pub fn whole_uploads(&self) -> usize {
         self.reports.borrow().values().map(|report| report.uploads.len()).sum()

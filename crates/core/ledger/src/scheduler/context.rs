@@ -43,6 +43,8 @@ pub struct Liveness<'a> {
     pub since_node_failure: Option<Duration>,
     /// The batches that any of them has.
     pub held: &'a BTreeSet<Digest>,
+    /// Whether the nodes are known to lack this site's upload. The log parks an offer that a busy node holds back, too.
+    pub is_unsent: &'a dyn Fn(&Name) -> bool,
     pub share_files: ShareFiles,
 }
 

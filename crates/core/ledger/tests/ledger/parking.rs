@@ -93,6 +93,20 @@ fn a_team_is_awaited_although_a_site_whose_upload_is_parked_has_gone_offline() {
 }
 
 #[test]
+fn a_site_that_drops_out_after_only_its_offer_was_parked_is_not_awaited() {
+    let mut rig = uploading(6);
+    rig.accept(0..9);
+    park(&mut rig, 9..12);
+    let [held, unsent] = [false, true].map(|are_parked_unsent| {
+        let mut leader = Leader::new(0..11);
+        leader.are_parked_unsent = are_parked_unsent;
+        leader.next(&rig)
+    });
+    assert!(held.0 >= 1_000 && unsent.0 < held.0 / 2, "{held:?} {unsent:?}");
+    assert_eq!(unsent.1, Decision::Close);
+}
+
+#[test]
 fn a_round_waits_for_a_parked_upload_whose_mates_are_accepted_unless_it_is_lost_with_its_site() {
     let mut rig = uploading(6);
     park(&mut rig, 9..12);

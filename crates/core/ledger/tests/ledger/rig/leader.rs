@@ -17,6 +17,7 @@ pub struct Leader {
     pub weights: Vec<Option<u32>>,
     /// What every site says that it is doing.
     pub work: Work,
+    pub are_parked_unsent: bool,
     pub sites_have_reconnected: bool,
     pub is_log_stalled: bool,
     /// What each site says that its transfers take.
@@ -48,6 +49,7 @@ impl Leader {
             now: Duration::ZERO,
             online,
             weights: Vec::new(),
+            are_parked_unsent: false,
             work: Work::Training,
             sites_have_reconnected: true,
             is_log_stalled: false,
@@ -77,6 +79,7 @@ impl Leader {
         let batches =
             ledger.round().filter(|_| self.sees_batches).into_iter().flat_map(|round| round.batches());
         let liveness = Liveness {
+            is_unsent: &|_| self.are_parked_unsent,
             now: self.now,
             wall_clock,
             online: &|site| self.online.contains(&(site as usize)),
