@@ -64,6 +64,11 @@ Aggregators do not use the queue. With 90 sites in 30 teams and nodes on 30 Mbit
 - A parked upload in memory does not outlast its node's crash, so its site sends it again.
 - `make test` reaches the queue in the deterministic simulation, where every third round takes it. No test with real processes has uploads that are long enough.
 
+## A stall that separate machines found
+
+With 300 sites, every round stood still for 25 to 30 s before its seal. The scheduler took each parked upload to be at a node, and so waited for it although its site was gone. But an offer that was held back is parked too, and some of those sites dropped out in mid-upload.
+The leader now tells the scheduler which of them no node has verified. A test of the scheduler shows that, and the full size was not run again before this was written. This stall may also be part of the 16% above.
+
 ## A bug that the simulation found
 
 Parking believed only the peers that a node hears. With mates at two followers whose link was broken, each waited for the other until the link was mended (seed 4,000,000,049). Reports now say whom a node hears. A node that has missed a working replica for 2 s goes by the log alone.
