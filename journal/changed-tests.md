@@ -2226,3 +2226,4 @@ A language model that wrote none of these changes read the changed tests from "T
 Beyond the design, the manual now admits two more things about large tensors. Their turned values are rounded once more to the model's format, which is of the size of the format noise, and we accept that. [A cancelled momentum](bug-cancelled-momentum.md) misses the precision after about half the fall that it took before, and stays an open bug and no exception.
 [The threat model](../docs/threat-model.md#what-one-sum-reveals) also gained a leak: with ring rows, a failed check shows that some site's part of a piece was far larger than the sum. It names no site. **It has no test, and is not among the known issues.**
 | `a_study_pauses_before_it_fills_the_disks` | Stricter. A pause must last 4 s, at one version. | Once, under load, the test saw a wait for room, and its next `status` showed the study between rounds with room for one version. We infer that the last round's files had just been deleted. |
+| The simulated root | **Weaker.** It signs the runbook's revision once a study has waited 60 s for a fixed bound, but only in an operated plan whose updates drift. | Seed 2000000027 goes back to a model whose bound is fixed, and so meets [a known wait](bug-grown-updates-wait.md). The second reader asked for that condition. |

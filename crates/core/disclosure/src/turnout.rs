@@ -3,19 +3,24 @@
 /// The share of sites that drop out of a round, as forecasts assume it.
 pub const USUAL_DROPOUT: f64 = 0.1;
 
+/// Numbers of sites that are less likely than this are left out. The work would otherwise grow with the square of the sites.
+const NEGLIGIBLE: f64 = 1e-20;
+
 /// How many sites a round can count, if each drops out by itself with one chance.
 #[derive(Clone, Debug)]
 pub struct Turnout {
-    /// The chance of each number of sites, from none to all.
+    invited: usize,
+    /// The chance of each number of sites, from `fewest` on.
     chances: Vec<f64>,
+    fewest: usize,
 }
 
 impl Turnout {
     /// The turnout of a round that invites teams of these sizes, until it has `invite` sites or more.
     pub fn of(sizes: impl IntoIterator<Item = usize>, invite: usize, dropout: f64) -> Self {
-        let mut chances = vec![1.0];
+        let (mut invited, mut chances, mut fewest) = (0, vec![1.0], 0);
         for size in sizes {
-            if chances.len() > invite {
+            if invited >= invite {
                 break;
             }
             let is_whole = (1.0 - dropout).powf(size as f64);
@@ -24,22 +29,25 @@ impl Turnout {
                 next[sites] += chance * (1.0 - is_whole);
                 next[sites + size] += chance * is_whole;
             }
-            chances = next;
+            let first = next.iter().position(|&chance| chance >= NEGLIGIBLE).unwrap_or(0);
+            let last = next.iter().rposition(|&chance| chance >= NEGLIGIBLE).unwrap_or(0);
+            (invited, chances, fewest) = (invited + size, next[first..=last].to_vec(), fewest + first);
         }
-        Self { chances }
+        Self { invited, chances, fewest }
     }
 
     pub fn invited(&self) -> usize {
-        self.chances.len() - 1
+        self.invited
     }
 
     /// The chance that a round lacks this quorum.
     pub fn chance_below(&self, quorum: usize) -> f64 {
-        self.chances.iter().take(quorum).sum::<f64>().min(1.0)
+        let below = self.chances.iter().take(quorum.saturating_sub(self.fewest));
+        below.fold(0.0, |sum, chance| sum + chance).min(1.0)
     }
 
     /// The highest quorum that rounds lack with at most this chance.
     pub fn highest_quorum(&self, chance: f64) -> usize {
-        (1..=self.invited()).take_while(|&quorum| self.chance_below(quorum) <= chance).count()
+        Vec::from_iter(1..=self.invited).partition_point(|&quorum| self.chance_below(quorum) <= chance)
     }
 }

@@ -125,7 +125,8 @@ pub fn is_held_by_a_fixed_bound() -> bool {
     env::with(|env| {
         let wait =
             env.log.study().and_then(|it| it.retry_wait(env.log.ledger.roster(), env.true_time(), |_| true));
-        matches!(wait, Some(RetryWait::FixedBound { .. }))
+        // Only an operator's going back, together with updates that drift, may lead there.
+        env.plan.drift && env.plan.is_operated && matches!(wait, Some(RetryWait::FixedBound { .. }))
     })
 }
 
