@@ -2178,6 +2178,13 @@ These rules of `bench/promises` changed with the new encoding. [A second reader]
 | The two studies through Squid | They allow a first round that only measured. Any other abort still fails them. | A large model's first attempt sends only samples. |
 | The broken upload behind a balancer | Twice the parameters, and two bytes for each. | The upload keeps its 8 MB, and the same quarter of slack. |
 
+## A pause for room, and a fixed bound
+
+| Test | Change | Why |
+|---|---|---|
+| `a_study_pauses_before_it_fills_the_disks` | Stricter. A pause must last 4 s, at one version. | Once, under load, the test saw a wait for room, and its next `status` showed the study between rounds with room for one version. We infer that the last round's files had just been deleted. |
+| The simulated root | **Weaker.** It signs the runbook's revision once a study has waited 60 s for a fixed bound, but only in an operated plan whose updates drift. | Seed 2000000027 goes back to a model whose bound is fixed, and so meets [a known wait](bug-grown-updates-wait.md). The second reader asked for that condition. |
+
 ## A second reading of turned pieces and ring rows
 
 A language model that wrote none of these changes read the changed tests from "The shelf" on, and those that had no row. It judged them by reading, and ran no Rust test and no study.
@@ -2195,8 +2202,8 @@ A language model that wrote none of these changes read the changed tests from "T
 | The studies of `encoder`, `model` and the simulator | Any number of attempts with only samples went uncounted. | They are limited to a first one and those after a new bound. `model` allows one after any repeat. |
 | The log line of an inquest | No test read it. | Restored in the simulator |
 | `Alliance.finish` and `in_containers.py` | Models without pieces also got 0.005 for each element, and the second had no check of the norm. | They have 0.001 again. |
-| `a_sum_has_its_parent_and_uploads_…` | Its parent sum is now only in memory, and no sum has a single upload. | **Open.** The sites `0..2`, `2..3` and `3..4` would add onto a parent on disk again. |
-| The simulation's root, which frees a fixed bound | It does so in every seed. A study that came to that wait wrongly used to fail on progress, and is now rescued. | **Open.** It should act only where the trainers drift and the study has gone back. |
+| `a_sum_has_its_parent_and_uploads_…` | Its parent sum was only ever in memory. | It adds onto a parent on disk again. |
+| The simulation's root, which frees a fixed bound | It did so in every seed, and so would have rescued a study that came to that wait wrongly. | It acts only in operated seeds whose trainers drift. Those stay weaker, also if they never go back. |
 
 ### Weaker, as the design chose
 
@@ -2214,16 +2221,15 @@ A language model that wrote none of these changes read the changed tests from "T
 | Wrap repair, pardons, answers about narrow rows, and the forced ±1 | The mechanisms are gone. A wrapped sum is never saved, and a refusal does not depend on the values. The one known issue that left the README, a reboot before a wrap, is fixed: its replacement demands no suspension after three failed checks. |
 | The tests of `ring-rows` | The limit that is spent twice, noise, foreign seeds and the fuzzed statement all have their tests in `ring_rows.rs`. |
 | `retries.rs` | Equal factors are a finer check than equal integers, and the study checks each sum against those factors. |
-| The histories' checker, for mandates | It takes the end of a mandate for a stop, after which it still forbids new versions. Earlier seeds draw the same acts. |
+| The histories' checker, for mandates | It accepts the end of a mandate as a reason to finish, and the history demands that the study has then finished. Earlier seeds draw the same acts. |
 | The simulation's mean, for mandates | It takes the weights from the signed mandate, and not from the nodes. Its tolerance and earlier seeds are unchanged. |
 | The two tests of hashing | Stricter. They compare with plain BLAKE3 at more lengths, in both modes, and after three failed reads. |
 | `a_late_poll_gets_the_model_…` | It is new, and replaces nothing. Its second half also passes if the leader gives no answer, which shows no model either. |
 | The larger or reshaped models in `floods`, the scenarios, the site's rig and `test_networks.py` | They keep the uploads' lengths, and the limits on those. |
+| `a_study_pauses_before_it_fills_the_disks` | It passes over a short wait, and makes the same checks on a lasting one. The cause of the short wait is inferred, and was not reproduced. |
 | `bench/promises` | An attempt with samples is excused only by a rule of its own, and no unresolved tensor is. The server's optimizer is no input of a trainer, so its amendment need not end a training. |
 
 ### The promises
 
 Beyond the design, the manual now admits two more things about large tensors. Their turned values are rounded once more to the model's format, which is of the size of the format noise, and we accept that. [A cancelled momentum](bug-cancelled-momentum.md) misses the precision after about half the fall that it took before, and stays an open bug and no exception.
-[The threat model](../docs/threat-model.md#what-one-sum-reveals) also gained a leak: with ring rows, a failed check shows that some site's part of a piece was far larger than the sum. It names no site. **It has no test, and is not among the known issues.**
-| `a_study_pauses_before_it_fills_the_disks` | Stricter. A pause must last 4 s, at one version. | Once, under load, the test saw a wait for room, and its next `status` showed the study between rounds with room for one version. We infer that the last round's files had just been deleted. |
-| The simulated root | **Weaker.** It signs the runbook's revision once a study has waited 60 s for a fixed bound, but only in an operated plan whose updates drift. | Seed 2000000027 goes back to a model whose bound is fixed, and so meets [a known wait](bug-grown-updates-wait.md). The second reader asked for that condition. |
+[The threat model](../docs/threat-model.md#what-is-seen-beside-the-sum) also gained a leak: with ring rows, a failed check shows that some site's part of a piece was far larger than the sum. It names no site. **It has no test, and is not among the known issues.**
