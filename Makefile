@@ -4,7 +4,7 @@ CARGO_TARGET_DIR ?= $(CURDIR)/target
 # Python code runs straight from the checkout.
 export PYTHONPATH := $(CURDIR)/python
 
-.PHONY: bench bench-flare demo test quick lint lint-structure lint-rust lint-python doc built tools suites rust-tests rust-s3 rust-docs python-tests pure-tests four-seeds wheel planted-bugs safeguards searches fuzz arm-test samples services-test container-test
+.PHONY: bench bench-flare demo test quick lint lint-structure lint-rust lint-python doc built tools suites rust-tests rust-s3 rust-docs python-tests pure-tests four-seeds wheel planted-bugs safeguards searches fuzz arm-test samples services-test container-test gpu-test
 
 # `DEMO=--stay` keeps the dashboard up after the study.
 demo: .venv-demo/ready
@@ -123,6 +123,10 @@ services-test: built .venv/ready
 container-test: .venv/ready
 	OWNER=$$(id -u) docker compose --file deploy/compose.yaml build cli
 	$(call pytest,python/tests/in_containers.py)
+
+# Confined trainers on a real GPU. It needs an NVIDIA card, and PyTorch built for it.
+gpu-test: built .venv/ready
+	$(call pytest,python/tests/on_a_gpu.py)
 
 # First by deterministic simulation and model checking, as `test` does too, and then with real processes, which takes some minutes.
 planted-bugs:

@@ -733,6 +733,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [The monitoring port names the studies, and an export shows other studies' pace](bug-studies-show-to-outsiders.md)
 - [The retry of an aborted sum can show how a site's records have changed](bug-retry-shows-records.md)
 - [The time at which a site comes online is outside its epsilon](bug-outside-epsilon.md)
+- [A failed check shows that some site's update is far larger than the sum](bug-failed-check-shows-sizes.md)
 - [Two attempts at a round show the nodes one site's size class](bug-size-classes.md)
 - [Two evaluations of nearly the same model can show one hospital's figures](bug-figures-of-one-model.md)
 - [Two studies from nearly the same model show a hospital's update](bug-nearly-equal-models.md)

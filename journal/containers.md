@@ -12,3 +12,7 @@ The machine allowed 20,000 open files, so we lowered the Compose file's 65,536 f
 **A killed container is a silent failure.** Its address disappears, so nobody gets a reset. In one run the round in which the leader was killed took 11 s, beside 1.2 s for the others.
 
 We wrote no manifests for Kubernetes, since we could not try them. `python/tests/in_containers.py` is the test.
+
+## GPUs
+
+`python/tests/on_a_gpu.py` trains signed code under each method of confinement, with data workers and with NCCL. No GPU was free on the day, so it has never run on one. Three of its 14 cases passed on processors, with the calls to CUDA taken out.
