@@ -228,7 +228,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [The final check](final-check.md)
 - [The second review](second-review.md)
 - [Fault tests that were changed](changed-tests.md)
-- [Thirteen independent checks of the promises, on real processes](promise-check.md)
+- [Fourteen independent checks of the promises, on real processes](promise-check.md)
 - [Bugs](bugs.md)
 - [What release 0.3.0 changed](release-0.3.0.md)
 - [What the fixes of release 0.3.0 cost](cost-of-the-fixes.md)

@@ -1,6 +1,6 @@
-# Thirteen independent checks of the promises, on real processes
+# Fourteen independent checks of the promises, on real processes
 
-There have been thirteen such checks. [The thirteenth](#the-thirteenth-check) has the latest verdict for each promise. This page begins with the first. [The second](#the-second-check) added several studies, differential privacy, separate machines and real power loss, and found one broken promise. [The third](#the-third-check) was made on the first release, and can be repeated.
+There have been fourteen such checks. [The fourteenth](#the-fourteenth-check) has the latest verdict for each promise. This page begins with the first. [The second](#the-second-check) added several studies, differential privacy, separate machines and real power loss, and found one broken promise. [The third](#the-third-check) was made on the first release, and can be repeated.
 
 The release build of commit 6d028b0 was checked against the project's requirements and documents. The driver and the checker were written from the documents, apart from
 the system and from `testing/checker`. Eight seeds were each run once, and none broke a promise that was checked.
@@ -1020,3 +1020,49 @@ The failures fell within about three minutes, in which downloads from all three 
 
 The timetable's 37 spoiled records were each noticed, and so were 38 of the episodes' 154, which include one or more for each new rule. The others were not played. One more was missed, because another excuse covered its round, and was replaced.
 Two further faults of the check raised false alarms while it was written. The trainer's own source had the patient's record, so the search found it in the signed code on the nodes. And the search held up the switch, which cost a site two rounds.
+
+## The fourteenth check
+
+This check adds [nine promises](../bench/promises/PROMISES.md#added-with-turned-pieces-queues-and-mandates), N134 to N142, and eight episodes. They cover turned pieces, ring rows, queued uploads, replicas' own optimizer steps, the shelf and a mandate. Its maker wrote none of the system and none of the fixes. It took the rules from the manual, and read the code to size the episodes and to explain failures.
+
+**On commits `59c1f9ba` and `913d03eb`, the runs show no new loss, wrong answer or leak.** Three known issues showed, and one timetable failed on time. The worst error of a step was 8.1e-4.
+Of the 143 episodes, 80 were judged: 59 on the later commit, and 21 only on the earlier. Between the two, only the intake's waking and two limits of mandates changed.
+**Later fixes were not checked,** among them "scheduler: do not await a gone site whose offer alone was parked". No episode showed the stall that it mends, which a run with 300 sites had found.
+
+| Verdict | Promises | Why, or how far |
+|---|---|---|
+| **Broken** | B6, B7, B13, R3 | [A restore from a backup withdraws what followed it](bug-every-copy-lost.md), in `backup-and-restore` and `restore-twice`. They held apart from that. |
+| **Broken** | D15, R1 | In `false-words` an honest site is no longer invited after two silent cheats, as with [the benched neighbour](bug-honest-neighbour-benched.md). |
+| **Broken** | D16 | In `two-disks-lost` the replicas [wait for an operator](bug-empty-folder-beside-old-disk.md), with one empty disk and one old one. |
+| **Failed once** | B15 | The timetable with five replicas, as told below |
+| Held | N134 to N140 | N137 and N138 on `59c1f9ba` only, in one run each. The largest model had 6.2 million values, and 21 sites. |
+| Held | B1 to B5, B9 to B12, B14, R2, R4, D1 to D14, D17 to D21, D23 to D27, D29, D34, D37 | D1 and D2 only for these updates, which are Gaussian. [Unresolved steps](bug-unresolved-steps.md) and [momentum that cancels](bug-cancelled-momentum.md) break them, and were not played. |
+| Held | N18 to N26, N29 to N33, N35 to N43, N46, N47, N50, N86, N115 to N117, N122, N124 to N129 | N20 in its new, weaker form: [a spoiler of narrow words is not named](bug-spoiler-unnamed.md). Many had only one episode. |
+| Held in part | B8 | Only with teams, an honest coordinator and one study's own sums. No known leak was played, and nothing checks what the exact samples reveal within a team. |
+| Held in part | N142 | Only the total of rounds, the revocation and two requests for another study. Expiry, privacy and approval under `--all` were not played. |
+| Held in part | B16, D22, D28, D30, D33, D35, D36, D38 to D40, N2, N34, N58, N131 | Only as far as these runs touch them |
+| Not checked | D41, N1, N3 to N15, N27, N28, N118 to N121, N123, N130, N132, N133, N141 | No migration from 0.3.0, episode of signed code or heavy workload ran. Nothing measures pacing or memory. |
+
+### The runs of the fourteenth check
+
+All had a release build, on four to eight cores of a machine with up to 26 times more work than cores. The episodes had seed 1401. Both timetables had disk images.
+
+| Commit | Run | Versions | Result |
+|---|---|---|---|
+| `59c1f9ba` | A timetable with teams, seed 1401 | 111 | Every rule held. The longest gap was 36 s. All 37 spoiled records were noticed. |
+| `913d03eb` | A timetable with five replicas and `changing_sites`, seed 1402 | 72 | **It failed `progress.goes_on`,** with 49 to 70 s to four studies' first versions. Every other rule held. It was not repeated. |
+| Both | 83 whole runs of episodes, and `one-dropout` as a test | 2,726 in the 83 | Four showed the known issues, and `optimizers` a fault of the check. The others broke no rule. They had 651 kills, 136 losses of power on disk images, 105 freezes, 141 empty disks and 34 old ones. |
+
+In the failed timetable, the driver gave its first command 28 s late, and the studies began only after 41 to 47 s. Each then had its first version within 28 s, and no later gap reached the limit. That points to the crowded machine, but does not prove it.
+Two more runs on `913d03eb` were broken off unjudged when the time was up: `queued-teams` and `too-many-drop-with-a-short-wait`. Five runs on an earlier build served only to try the new episodes.
+Of the episodes' spoiled records, only the four new ones were played. Each was noticed.
+
+### Faults of the fourteenth check itself
+
+[The changed rules](changed-tests.md#the-fourteenth-independent-check) have had no second reader.
+
+- **`cheats-behind-aggregators` cannot finish as it stands.** Its aggregator answers 503, as it should for uploads under 4 MiB, and turned pieces have shortened them. With 2,200,000 values in place of 1,600,000 it broke no rule, and that is the run counted above. The change is on the branch `checker-aggregators`.
+- `optimizers` failed a rule that ended a training at any amendment. The manual ends it only if the trainers' inputs change. Under the mended rule, the same record breaks nothing.
+- The old rules would have excused a new training after any attempt with samples. They no longer do.
+- `one-agent-for-all` waited for a round of a stopped study, and the first runs of `own-optimizer-states` and `mandate` tripped over the driver. Each was mended and played again.
+- The timetable could not sign its noised study, since signing now asks for `running_variances`. Its study file has that line now.
