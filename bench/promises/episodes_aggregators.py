@@ -82,7 +82,7 @@ def aggregators_with_teams(stage: Stage) -> None:
 def cheats_behind_aggregators(stage: Stage) -> None:
     """Patched agents give an aggregator a false proof, and words that differ from their commitments."""
     stage.switched = {"s19", "s20"}
-    begin(stage, Trial("mean", 21, 14, 90, values=1_600_000))
+    begin(stage, Trial("mean", 21, 14, 90, values=2_200_000))
     parcel = Parcel(stage, 20)
     proof = with_a_flip(parcel.body.proof, stage.draws.randrange(len(parcel.body.proof)))
     false = replace(parcel.body, proof=proof).signed_by(parcel.kit)
