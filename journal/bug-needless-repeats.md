@@ -1,8 +1,14 @@
 # A large model's round is repeated where release 0.3.0 saved it
 
-**This bug is open for outliers.** Its other three cases are fixed. No step is wrong, and models of up to 100,000 values do not have it.
+**This bug is open for outliers, and again for very unequal sites that drop out.** No step is wrong, and models of up to 100,000 values do not have it.
 
-**With [turned pieces](turning.md#in-the-protocol)** a repeat is a second upload, and any step that changes more than about twofold can cause one. The two studies with an outlier have up to 14 in their 60 versions, and tenfold changes have them again. The rest of this entry is about the encoding of release 0.5.0.
+**With [turned pieces](turning.md#in-the-protocol)** a repeat is a second upload, and any step that changes more than about twofold can cause one. The two studies with an outlier have up to 14 in their 60 versions, and tenfold changes have them again.
+
+**Plain use meets it at full size.** In `sites300_100m` under teams, [four of five narrow attempts were misfits](where-the-time-goes.md), three of them in a row, and the wide attempt that followed took about 280 s. The expected failure below does not play this case.
+We suspect the two giants, though we have not confirmed it. By count, the sum's level nearly halves when the heaviest one's team is absent, and a plan of shown levels has 23% of room. [The old encoding's allowance](#tenfold-falls-among-giants) for absent giants went with it.
+The next thing to try is that allowance, as room in bits each way, in every plan that follows a sum with absences.
+
+The rest of this entry is about the encoding of release 0.5.0.
 
 **How it shows.** [Porting the old encoding's tests](changed-tests.md#a-second-review) found four studies that lost more rounds than those tests allowed.
 
