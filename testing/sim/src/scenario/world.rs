@@ -131,6 +131,9 @@ const MOST_SITES: usize = 100_000;
 
 const MOST_STUDIES: usize = 1000;
 
+/// Reading a scenario takes time for each.
+const MOST_ROUNDS: u64 = 1_000_000;
+
 /// The relative L2 error of a saved tensor that the system promises not to exceed, unless a study signs another.
 pub const PROMISED_ERROR: f64 = 1e-3;
 
@@ -152,6 +155,9 @@ impl Study {
         }
         if enrolled > MOST_SITES {
             return Err(table.bad("enrolled", &format!("must be at most {MOST_SITES}")));
+        }
+        if study.rounds > MOST_ROUNDS {
+            return Err(table.bad("rounds", &format!("must be at most {MOST_ROUNDS}")));
         }
         if study.replicas == 0 {
             return Err(table.bad("replicas", "must be at least 1"));
