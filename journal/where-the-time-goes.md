@@ -133,3 +133,109 @@ Starting downloads at the best rate seen so far doubles their time wherever the 
 ## The third question
 
 With the finished intake, the short polls and the new encoding together: how far is the main job from its limit, and do three nodes carry 300 uploads of 100M parameters in 80 s, within 8 GB of memory and of scratch space? The fleet is the same.
+
+These are single runs of `557102db`. The nodes took in 17.2 Gbit/s and sent 18.9. A first try had a node that took in only 1.7 Gbit/s, which the queue gave 72 uploads where the others got about 100. Its versions took 55 to 63 s. We broke it off, and replaced that machine.
+
+### 20M parameters: a stall of 30 s
+
+The six versions took 40, 53, 60, 55, 53 and 47 s, with no violation. The leader was killed in the third. **That is slower than before, and 8 times the limit.** These tables are of version 5.
+
+| What | How it is counted | Seconds |
+|---|--:|--:|
+| The round |  | 53.14 |
+| Uploads at the speed of the nodes' links | 14.0 GB at 17.2 Gbit/s | 6.53 |
+| Downloads at the speed of the nodes' links | 9.7 GB at 18.9 Gbit/s | 4.12 |
+| The hosts' computing, spread evenly | 488 CPU seconds on 128 cores | 3.82 |
+| The nodes' computing, spread evenly | 72 CPU seconds on 24 cores | 3.00 |
+
+| Phase, in seconds from the invitation | Machines | First | Half | 90% | Last | Tail |
+|---|--:|--:|--:|--:|--:|--:|
+| Heard the invitation | 300 | 0.00 | 0.00 | 0.01 | 0.09 | 0.08 |
+| Has the model | 280 | 1.03 | 4.78 | 5.67 | 11.99 | 6.31 |
+| Has trained | 280 | 1.04 | 4.80 | 5.93 | 12.15 | 6.22 |
+| Has sent keys | 300 | 0.04 | 0.15 | 0.20 | 0.38 | 0.18 |
+| Has dealt shares | 300 | 0.45 | 1.55 | 2.60 | 2.77 | 0.18 |
+| Knows the cohort | 279 | 2.74 | 2.85 | 3.46 | 4.60 | 1.14 |
+| Has masked, and offers | 279 | 2.90 | 5.81 | 8.69 | 18.07 | 9.38 |
+| May send | 279 | 2.94 | 6.70 | 12.09 | 18.54 | 6.45 |
+| Has sent its last byte | 270 | 3.63 | 9.19 | 12.76 | 21.50 | 8.74 |
+| Is verified | 270 | 3.68 | 9.95 | 14.05 | 21.76 | 7.71 |
+| Has its receipt | 216 | 9.48 | 12.72 | 20.28 | 21.76 | 1.49 |
+| Heard the seal | 270 | 51.57 | 51.58 | 51.61 | 51.63 | 0.02 |
+| Has confirmed | 214 | 51.66 | 51.73 | 52.00 | 52.00 | 0.01 |
+| Has released mask keys | 214 | 51.74 | 51.79 | 52.09 | 52.09 | 0.00 |
+| Has released self seeds | 214 | 52.28 | 52.34 | 52.43 | 52.43 | 0.01 |
+| Heard of the end | 270 | 53.14 | 53.15 | 53.16 | 53.17 | 0.00 |
+| Node has its last upload | 3 | 20.92 | 21.44 | 21.49 | 21.49 | 0.00 |
+| Node has unmasked its rows | 3 | 52.55 | 52.62 | 52.93 | 52.93 | 0.00 |
+| Node has the step | 3 | 53.11 | 53.11 | 53.12 | 53.12 | 0.00 |
+| A majority has the version | 1 | 53.13 | 53.13 | 53.13 | 53.13 | 0.00 |
+
+| Request | Count | Median, s | Slowest 1%, s |
+|---|--:|--:|--:|
+| keys | 300 | 0.12 | 0.32 |
+| deal | 300 | 1.07 | 2.17 |
+| model | 300 | 4.68 | 9.94 |
+| confirm | 214 | 0.13 | 0.38 |
+| release | 428 | 0.04 | 0.17 |
+
+| A site is | Share up to 14.0 s | Median site, s | The last 27 sites, s |
+|---|--:|--:|--:|
+| Waiting for the invitation | 0% | 0.00 | 0.01 |
+| Downloading and applying the model | 32% | 4.79 | 5.97 |
+| Training | 1% | 0.05 | 0.29 |
+| Waiting for the others' keys and shares | 1% | 0.00 | 0.00 |
+| Encoding and masking | 10% | 1.12 | 4.89 |
+| Waiting for room at a node | 8% | 0.66 | 2.29 |
+| Sending and proving | 13% | 1.85 | 2.96 |
+| Waiting for the node to verify | 4% | 0.20 | 2.03 |
+| Waiting for its team, and for the batch's copy | 23% | 4.59 | 0.00 |
+| Waiting for the other sites | 8% | 38.64 | 31.34 |
+
+| Shares of all cores | Computing | Its system calls and page faults | The network's stack, tunnels and all else | Taken by other tenants | Idle, awaiting the disk | Idle otherwise | Disk busy | MB/s in | MB/s out | MB/s to disk | Least and most busy |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Hosts, until 90% are verified | 26% | 4% | 4% | 13% | 0% | 54% | 2% | 44 | 62 | 0 | 28% to 86% |
+| Hosts, until 90% have the model | 32% | 6% | 6% | 15% | 0% | 41% | 1% | 100 | 38 | 0 | 48% to 80% |
+| Hosts, from there until 90% are verified | 22% | 3% | 2% | 11% | 0% | 62% | 2% | 5 | 78 | 0 | 12% to 90% |
+| Hosts, from there to the seal | 0% | 0% | 1% | 2% | 0% | 97% | 8% | 0 | 1 | 0 | 0% to 20% |
+| Hosts, from the seal to the end | 1% | 0% | 1% | 4% | 0% | 93% | 1% | 4 | 0 | 0 | 1% to 16% |
+| Nodes, until 90% are verified | 12% | 7% | 20% | 3% | 0% | 58% | 3% | 348 | 269 | 34 | 34% to 46% |
+| Nodes, until 90% have the model | 8% | 4% | 21% | 3% | 0% | 64% | 2% | 197 | 554 | 2 | 36% to 37% |
+| Nodes, from there until 90% are verified | 14% | 9% | 20% | 2% | 0% | 54% | 4% | 451 | 76 | 56 | 33% to 52% |
+| Nodes, from there to the seal | 2% | 0% | 3% | 2% | 0% | 93% | 0% | 9 | 3 | 7 | 4% to 11% |
+| Nodes, from the seal to the end | 49% | 3% | 5% | 10% | 1% | 32% | 10% | 27 | 31 | 161 | 57% to 85% |
+
+- **Everybody waited for 30 s before the seal.** The new queue logs an offer as parked when a mate is late, although no node has its bytes. If that site then dropped out, the leader awaited its upload as one that a node held. No smaller run had shown it. `66959cae` mends it.
+- **Without that wait the round would have taken 23 s.** 90% were verified after 14 s, where it had been 22. The last 27 were on four hosts, and took four times as long as the median site to encode.
+- **The nodes wrote 0.20 to 0.25 bytes for each uploaded byte,** where it had been about one.
+- **Every mate of a dropout still sent its upload.** 270 were verified, and 216 counted.
+
+### 100M parameters: the goal is missed
+
+We broke [`sites300_100m`](../scenarios/sites300_100m.toml) off after 12 minutes, as its second version was being made. So no step was checked, and it has no steady version. The goals were 80 s, and 8 GB each of memory and scratch space.
+
+| Attempt | Seconds | The links' limit, s | Ended as | A node's memory, and growth on disk, GB | Bytes written for each uploaded |
+|---|--:|--:|---|--:|--:|
+| Version 1: the first download, and samples | About 60 | | `no_levels` | | |
+| Its second attempt | 82 | 32 | `misfit` | | |
+| Its third | 59 | 32 | Saved | 4.7, 4.5 | 0.30 |
+| Version 2, with the download | 132 | 32 | `misfit` | 5.0, **16.4** | 0.83 |
+| Its second attempt | 60 | 32 | `misfit` | 5.1, 5.5 | 0.31 |
+| Its third | 57 | 32 | `misfit` | | |
+| Its fourth, with 64 bits | Over 290 | 94 | Unmasked and checked | | |
+
+- **Four of five attempts with narrow words were repeated as misfits.** We have not found the tensor or the cause. At 20M parameters it happened once in some fifteen versions. Each attempt has other dropouts, so our guess is that the mean's size changes with the heaviest teams.
+- **The attempt with the download took 132 s,** of which 26 were the stall above. The downloads took until second 56, against a limit of 18. Node 2 stepped aside once in that attempt, because its calls waited 0.24 s, and one node's use of its disk grew by 16 GB. We did not find out whether that node was healthy.
+- **Uploads alone are within twice their limit.**
+
+## On one machine
+
+Release 0.5.0 and `40b9a5d4` took turns on 32 quiet cores without IFMA, with `bench/flare/compare.py`. Every last model was checked. FLARE ran beside the new build, twice as `streamed` and once as `chunked`.
+
+| A round, s | 0.5.0 | Now | FLARE | Of FLARE's time | Goal |
+|---|--:|--:|--:|--:|--:|
+| 4 sites, 100M parameters | 8.97, 7.87, 8.74 | 4.56, 3.57, 3.69 | 14.1, 13.7, 13.9 | 0.27 | 0.25 |
+| 9 sites, 1,000 parameters | 0.074, 0.074, 0.079 | 0.066, 0.069, 0.067 | 0.417, 0.408, 0.411 | 0.16 | 0.10 |
+
+Both goals are missed. A site's peak memory in the first row rose from 1.05 to 1.07 GB to 1.10 to 1.19, and a node's from 0.74 to 0.81 GB to 0.87 to 0.94.
+In one run of `every_gradient`, a version took 1.10 s beyond its training in the median, against a goal of 1. It sent 13.5 bits for each parameter at a `precision` of 0.02. `short_rounds`, `satellites` and `consortium` were not timed in turn.
