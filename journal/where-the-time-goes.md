@@ -119,7 +119,7 @@ These are single runs of "sim tests: leave out the attempts that send only sampl
 
 - **The links bind now.** A site needed 1.6 to 2 CPU seconds where it had needed 4.8, and the hosts were half idle. With no model to download, 90% of the uploads were verified after 10.5 s, and the links needed 7.3.
 - **Yet no version of 300 sites was much quicker.** Other tenants took half of one host, whose sites were 9 s later than the rest in every round. Version 4 began without the killed node, so two links carried it. Its last upload then waited 6.5 s for others to share its sum.
-- **An attempt for samples is dear at this size.** Versions 1 and 2 begin with one. It calls no trainer twice, but it waits for the slowest trainer and for the dropouts. Only then do the uploads begin, so none overlaps a training. That cost 42 s among 600 uneven sites. In their version 1, the attempt after it did not fit either.
+- **An attempt for samples is dear at this size.** Versions 1 and 2 began with one, and version 2 has since stopped doing so. It calls no trainer twice, but it waits for the slowest trainer and for the dropouts. Only then do the uploads begin, so none overlaps a training. That cost 42 s among 600 uneven sites. In their version 1, the attempt after it did not fit either.
 - **Among uneven sites, the tail is the trainers' and the thin links'.** In version 3, 90% were verified after 38 s and the last after 60. The last 54 had trained for 17 s and sent for 11, against 8 and 3 for the median site. The nodes were 78% idle meanwhile.
 - **Removing masks grows faster than the sites.** It took 4.3 s for 168 absent sites of 600, whose ring is wider. [Counting the masks first](packed-words.md#many-masks-at-once) came of this.
 - **The leader's other work for each site is small.** Among 600 sites the cohort stood after 3.2 s, behind the downloads, and the confirmations and mask keys took 0.9 s.
@@ -224,7 +224,7 @@ We broke [`sites300_100m`](../scenarios/sites300_100m.toml) off after 12 minutes
 | Its third | 57 | 32 | `misfit` | | |
 | Its fourth, with 64 bits | Over 290 | 94 | Unmasked and checked | | |
 
-- **Four of five attempts with narrow words were repeated as misfits.** We have not found the tensor or the cause. At 20M parameters it happened once in some fifteen versions. Each attempt has other dropouts, so our guess is that the mean's size changes with the heaviest teams.
+- **Four of five attempts with narrow words were repeated as misfits.** We have not found the tensor or the cause. At 20M parameters it happened once in nineteen versions. Each attempt has other dropouts, so our guess is that the mean's size changes with the heaviest teams.
 - **The attempt with the download took 132 s,** of which 26 were the stall above. The downloads took until second 56, against a limit of 18. Node 2 stepped aside once in that attempt, because its calls waited 0.24 s, and one node's use of its disk grew by 16 GB. We did not find out whether that node was healthy.
 - **Uploads alone are within twice their limit.**
 
@@ -239,3 +239,18 @@ Release 0.5.0 and `40b9a5d4` took turns on 32 quiet cores without IFMA, with `be
 
 Both goals are missed. A site's peak memory in the first row rose from 1.05 to 1.07 GB to 1.10 to 1.19, and a node's from 0.74 to 0.81 GB to 0.87 to 0.94.
 In one run of `every_gradient`, a version took 1.10 s beyond its training in the median, against a goal of 1. It sent 13.5 bits for each parameter at a `precision` of 0.02. `short_rounds`, `satellites` and `consortium` were not timed in turn.
+
+### `flat_out` takes 2.2 times as long as in the first version
+
+The goal is 1.5 times, and release 0.5.0 took 5.8. The first version, `dfb7a2d`, and `6e56d14d` took turns on such a machine. No run had a violation.
+
+| | First version | Now |
+|---|--:|--:|
+| Version 3, s | 10.8, 10.4, 10.7 | 25.2, 23.7, 23.0 |
+| A site's CPU time for each version, s | 1.10, 0.73, 0.74 | 2.40, 2.21, 2.15 |
+| Of that, proofs | | 0.87, 0.79, 0.76 |
+| The nodes' CPU time for each version, s | 98, 85, 85 | 112, 105, 102 |
+| The nodes' writes in the run, GB | 1.1, 1.2, 1.1 | 10.8, 11.3, 11.1 |
+
+**What stands in the way is the sites' processor time.** A version needs about 770 CPU seconds, which is 24 s of all 32 cores, so nothing waits. The goal allows 510. Free proofs would just reach it.
+The figures include version 1's attempt for samples. In a profile with 30 sites, the kernel took 37%, half of it to zero fresh pages, and a third of those were for the simulator's making of updates. Keys, shares and signatures cost each of 300 sites about 0.15 s, whatever the model's size.
