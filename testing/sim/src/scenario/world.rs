@@ -153,8 +153,10 @@ impl Study {
         if !(1..=MOST_STUDIES).contains(&study.studies) {
             return Err(table.bad("studies", &format!("must be from 1 to {MOST_STUDIES}")));
         }
-        if enrolled > MOST_SITES {
-            return Err(table.bad("enrolled", &format!("must be at most {MOST_SITES}")));
+        for (key, sites) in [("enrolled", enrolled), ("invited", study.invited)] {
+            if sites > MOST_SITES {
+                return Err(table.bad(key, &format!("must be at most {MOST_SITES}")));
+            }
         }
         if study.rounds > MOST_ROUNDS {
             return Err(table.bad("rounds", &format!("must be at most {MOST_ROUNDS}")));
