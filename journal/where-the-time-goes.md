@@ -1,5 +1,7 @@
 # Where the time goes
 
+**A round of 300 sites and 20M parameters took 33 s, and now takes 24. The nodes' links need 7.6 s for its uploads.** [The newest tables](#20m-parameters-with-the-stall-mended) follow the runs that led to them. A round of 100M parameters [misses its goal](#100m-parameters-the-goal-is-missed).
+
 ## The question for separate machines
 
 On one machine the 300 sites' proofs take all 32 cores, so that run cannot tell what holds a round when the nodes have cores and links of their own.
@@ -209,6 +211,84 @@ The six versions took 40, 53, 60, 55, 53 and 47 s, with no violation. The leader
 - **Without that wait the round would have taken 23 s.** 90% were verified after 14 s, where it had been 22. The last 27 were on four hosts, and took four times as long as the median site to encode.
 - **The nodes wrote 0.20 to 0.25 bytes for each uploaded byte,** where it had been about one.
 - **Every mate of a dropout still sent its upload.** 270 were verified, and 216 counted.
+
+### 20M parameters, with the stall mended
+
+We borrowed the fleet once more, to see whether the mend holds with real processes. This is one run of `6e56d14d`, cut to three versions, with no violation and no node that stepped aside. The nodes took in 14.7 Gbit/s and sent 16.5.
+Version 1 took 39.9 s with its attempt for samples. **Version 2 took 23.6 s, which is 3.1 times the limit.** Version 3 took 23.1 s, although the leader was killed at 164 uploads. The tables are of version 2.
+
+| What | How it is counted | Seconds |
+|---|--:|--:|
+| The round |  | 23.56 |
+| Uploads at the speed of the nodes' links | 14.0 GB at 14.7 Gbit/s | 7.62 |
+| Downloads at the speed of the nodes' links | 9.0 GB at 16.5 Gbit/s | 4.37 |
+| The hosts' computing, spread evenly | 506 CPU seconds on 128 cores | 3.96 |
+| The nodes' computing, spread evenly | 67 CPU seconds on 24 cores | 2.78 |
+
+| Phase, in seconds from the invitation | Machines | First | Half | 90% | Last | Tail |
+|---|--:|--:|--:|--:|--:|--:|
+| Heard the invitation | 300 | 0.00 | 0.00 | 0.00 | 0.02 | 0.02 |
+| Has the model | 279 | 1.65 | 4.77 | 7.15 | 18.53 | 11.38 |
+| Has trained | 279 | 1.66 | 4.86 | 7.29 | 18.55 | 11.26 |
+| Has sent keys | 300 | 0.05 | 0.24 | 0.48 | 0.92 | 0.44 |
+| Has dealt shares | 300 | 1.41 | 2.32 | 2.47 | 3.19 | 0.72 |
+| Knows the cohort | 279 | 2.45 | 2.65 | 2.89 | 3.81 | 0.92 |
+| Has masked, and offers | 279 | 2.68 | 6.02 | 8.87 | 18.87 | 10.01 |
+| May send | 279 | 2.79 | 7.66 | 12.30 | 19.10 | 6.80 |
+| Has sent its last byte | 270 | 3.27 | 11.19 | 14.68 | 19.90 | 5.21 |
+| Is verified | 270 | 3.53 | 12.23 | 16.76 | 22.22 | 5.46 |
+| Has its receipt | 216 | 13.05 | 16.24 | 17.08 | 22.22 | 5.14 |
+| Heard the seal | 270 | 22.23 | 22.23 | 22.24 | 22.27 | 0.02 |
+| Has confirmed | 211 | 22.36 | 22.42 | 22.58 | 22.59 | 0.00 |
+| Has released mask keys | 211 | 22.43 | 22.47 | 22.62 | 22.63 | 0.01 |
+| Has released self seeds | 211 | 23.18 | 23.34 | 23.35 | 23.35 | 0.01 |
+| Heard of the end | 270 | 23.56 | 23.57 | 23.57 | 23.58 | 0.01 |
+| Node has its last upload | 3 | 15.15 | 16.45 | 20.18 | 20.18 | 0.00 |
+| Node has unmasked its rows | 3 | 23.38 | 23.39 | 23.40 | 23.40 | 0.00 |
+| Node has the step | 3 | 23.52 | 23.53 | 23.56 | 23.56 | 0.00 |
+| A majority has the version | 1 | 23.54 | 23.54 | 23.54 | 23.54 | 0.00 |
+
+| Request | Count | Median, s | Slowest 1%, s |
+|---|--:|--:|--:|
+| model | 302 | 4.64 | 11.07 |
+| keys | 300 | 0.22 | 0.60 |
+| deal | 300 | 1.50 | 1.81 |
+| confirm | 211 | 0.17 | 0.34 |
+| release | 422 | 0.04 | 0.19 |
+
+| A site is | Share up to 16.8 s | Median site, s | The last 27 sites, s |
+|---|--:|--:|--:|
+| Waiting for the invitation | 0% | 0.00 | 0.00 |
+| Downloading and applying the model | 30% | 4.75 | 5.99 |
+| Training | 1% | 0.05 | 0.05 |
+| Waiting for the others' keys and shares | 0% | 0.00 | 0.00 |
+| Encoding and masking | 7% | 0.82 | 1.38 |
+| Waiting for room at a node | 9% | 0.83 | 1.92 |
+| Sending and proving | 20% | 3.11 | 4.33 |
+| Waiting for the node to verify | 6% | 0.36 | 2.37 |
+| Waiting for its team, and for the batch's copy | 23% | 4.88 | 0.00 |
+| Waiting for the other sites | 5% | 5.47 | 5.45 |
+
+| Shares of all cores | Computing | Its system calls and page faults | The network's stack, tunnels and all else | Taken by other tenants | Idle, awaiting the disk | Idle otherwise | Disk busy | MB/s in | MB/s out | MB/s to disk | Least and most busy |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Hosts, until 90% are verified | 23% | 4% | 4% | 11% | 0% | 58% | 1% | 34 | 56 | 0 | 26% to 76% |
+| Hosts, until 90% have the model | 36% | 6% | 5% | 14% | 0% | 38% | 1% | 77 | 35 | 0 | 41% to 78% |
+| Hosts, from there until 90% are verified | 14% | 2% | 2% | 9% | 0% | 73% | 1% | 1 | 71 | 0 | 8% to 77% |
+| Hosts, from there to the seal | 1% | 0% | 1% | 2% | 0% | 97% | 0% | 0 | 1 | 0 | 1% to 23% |
+| Hosts, from the seal to the end | 1% | 1% | 1% | 3% | 0% | 94% | 1% | 8 | 0 | 0 | 2% to 17% |
+| Nodes, until 90% are verified | 11% | 9% | 19% | 13% | 0% | 48% | 3% | 306 | 218 | 21 | 45% to 62% |
+| Nodes, until 90% have the model | 7% | 5% | 20% | 17% | 0% | 51% | 2% | 177 | 445 | 2 | 42% to 56% |
+| Nodes, from there until 90% are verified | 14% | 13% | 18% | 10% | 0% | 46% | 4% | 402 | 50 | 35 | 48% to 66% |
+| Nodes, from there to the seal | 3% | 2% | 4% | 2% | 0% | 90% | 3% | 33 | 34 | 71 | 5% to 14% |
+| Nodes, from the seal to the end | 62% | 2% | 4% | 2% | 1% | 28% | 7% | 26 | 45 | 104 | 66% to 75% |
+
+**What stands in the way is coordination, since nodes and hosts are half idle.**
+
+- The downloads come before the uploads, and the two directions of a link hardly overlap. In turn they need 12 s, and 90% were verified after 16.8.
+- The tail of 5.5 s is a straggler's. The last site had its model only after 18.5 s, against 7.2 for 90%, and we did not find out why. The last 27 were on 11 hosts, and had waited longer for room and for their verdicts.
+- After the seal only 1.3 s remain, where there were 2.5.
+
+The nodes wrote 0.17 bytes for each uploaded byte, and the largest took 4.6 GB of memory.
 
 ### 100M parameters: the goal is missed
 
