@@ -56,3 +56,6 @@ The build ended after 5.4 minutes and the installs after 6.6. The 1,632 Python t
 A profile of twelve seeds is flat. The curve's arithmetic takes about 13%, allocating and copying about 12%, and openraft's own checks of its state 4%. No one change there would save a minute of the whole run, so we made none. The Rust tests no longer wait for the Python packages.
 
 A fresh clone of `926366bf`, with 2,771 Rust and 1,669 Python tests, took 19 min 21 s and 500 minutes of processor time.
+
+**A fresh clone of `1fba3e11` failed two Rust tests.** One was the fuzzer of scenarios, which new files had led to a huge number of rounds. We first blamed the turnout's quadratic count, mended that, and did not run the test again. The cause was a loop over all versions, and an overflow lay behind it. The reader now limits both numbers.
+The other was `status_readiness_and_metrics_name_a_node_whose_port_forwarder_has_failed`. The node had stepped aside, but its metric did not give the network as the cause. Two simulations were running beside the suite. It passed in eight other runs, we did not find the cause, and the test is unchanged.
