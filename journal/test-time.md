@@ -59,3 +59,5 @@ A fresh clone of `926366bf`, with 2,771 Rust and 1,669 Python tests, took 19 min
 
 **A fresh clone of `1fba3e11` failed two Rust tests.** One was the fuzzer of scenarios, which new files had led to a huge number of rounds. We first blamed the turnout's quadratic count, mended that, and did not run the test again. The cause was a loop over all versions, and an overflow lay behind it. The reader now limits both numbers.
 The other was `status_readiness_and_metrics_name_a_node_whose_port_forwarder_has_failed`. The node had stepped aside, but its metric did not give the network as the cause. Two simulations were running beside the suite. It passed in eight other runs, we did not find the cause, and the test is unchanged.
+
+**A fresh clone of `6e92d96d` took 18 min 20 s, and failed one Python test.** In `test_dev_can_be_run_again_and_leaves_nothing_running`, all three replicas died of SIGKILL within 11 ms, in mid-round. We do not know who sent it. The test had passed in the two runs before, and is unchanged.
