@@ -61,3 +61,4 @@ A fresh clone of `926366bf`, with 2,771 Rust and 1,669 Python tests, took 19 min
 The other was `status_readiness_and_metrics_name_a_node_whose_port_forwarder_has_failed`. The node had stepped aside, but its metric did not give the network as the cause. Two simulations were running beside the suite. It passed in eight other runs, we did not find the cause, and the test is unchanged.
 
 **A fresh clone of `6e92d96d` took 18 min 20 s, and failed one Python test.** In `test_dev_can_be_run_again_and_leaves_nothing_running`, all three replicas died of SIGKILL within 11 ms, in mid-round. We do not know who sent it. The test had passed in the two runs before, and is unchanged.
+One suspect is a kill of a process group whose id had been used again, since the machine has only 32,768. The promise checker's stage could do that at its end, and no longer does. We have not shown that it was the cause.
