@@ -1,4 +1,4 @@
-"""Tries cures for open wrong answers on paper. `journal/bug-NAME.md` discusses each function's figures.
+"""Tries cures for open wrong answers on paper. `journal/bugs/NAME.md` discusses each function's figures.
 
 python bench/failed_cures.py
 """

@@ -2,8 +2,8 @@
 
     python bench/other_gates.py
 
-The results are in the journal's `bug-heavy-site-shows.md`, `bug-retry-shows-records.md` and
-`bug-grown-updates-wait.md`.
+The results are in the journal's `bugs/heavy-site-shows.md`, `bugs/retry-shows-records.md` and
+`bugs/grown-updates-wait.md`.
 """
 
 from __future__ import annotations

@@ -3,7 +3,7 @@
     python bench/outlier_factor.py CASE... [--data PHYSIONET_FOLDER] [--factors NAME...]
 
 It simulates the averaging, and does not run the product. It needs `torch` and `scikit-learn`.
-`journal/bug-one-site-reverses-the-step.md` has the results.
+`journal/bugs/one-site-reverses-the-step.md` has the results.
 """
 
 import argparse

@@ -2,7 +2,7 @@
 
 ## The problem
 
-With hundreds of sites, the replicas' links set a round's pace: 300 uploads of 100M parameters are about 90 GB, which is 96 s on three links of 2.5 Gbit/s. Aggregators [stopped taking uploads](bug-spoiled-sum.md) in release 0.3.0, because nothing could check their sums. Commitments now can.
+With hundreds of sites, the replicas' links set a round's pace: 300 uploads of 100M parameters are about 90 GB, which is 96 s on three links of 2.5 Gbit/s. Aggregators [stopped taking uploads](bugs/spoiled-sum.md) in release 0.3.0, because nothing could check their sums. Commitments now can.
 
 ## The design
 

@@ -12,7 +12,7 @@ Honest retries revealed nothing and saved no wrong model. One stall, one misplac
 | A liar could make one site train twice under one number, with no restart. | One invitation with a false tag made the site drop an update that it had sent. Holders that had not seen the first seal then opened a sum that differed by that retraining alone. | Fixed. No invitation makes a site give up its update. |
 | A liar can open the same updates under two bounds. | Of 40 sites with a quorum of 24, it told 15 holders of the first sum, and took the second committee from the other 25. Nobody refused. By the code, the limit of four seals fails in the same way. | Open, and now in the threat model. |
 
-A liar could already [get an update from two rounds](bug-sums-subtract.md). What is new is that a trainer's randomness no longer blurs the difference.
+A liar could already [get an update from two rounds](bugs/sums-subtract.md). What is new is that a trainer's randomness no longer blurs the difference.
 
 The tag in an `accepted` line is not signed by its site. So `audit verify` catches a faulty coordinator, and not one that writes a false tag. No test reached those checks of the verifier, and three now do.
 

@@ -10,8 +10,8 @@ A reviewer who wrote none of these tried to break them before release 0.4.0. "By
 | An aggregator's refusal ended an upload for good | A real agent and a scripted aggregator | Fixed |
 | A site kept a receipt that an aggregator had signed for an upload that it dropped | The same | Fixed |
 | An aggregator that denied a true receipt stopped the site, with evidence of a fork | The same | Fixed |
-| An aggregator can hide every round from its sites. One that also lies about the list of nodes gets round the three fixes above | The same, and by reading | [Open](bug-aggregator-holds-its-sites.md) |
-| A scoring round and the next study's first round give the loss of a site that is in only one | Five real sites | [Open](bug-figures-of-one-model.md) |
+| An aggregator can hide every round from its sites. One that also lies about the list of nodes gets round the three fixes above | The same, and by reading | [Open](bugs/aggregator-holds-its-sites.md) |
+| A scoring round and the next study's first round give the loss of a site that is in only one | Five real sites | [Open](bugs/figures-of-one-model.md) |
 | A contested tensor names an honest site whose records differ | Six real sites. Only one added 1 to 32 counts, and the audit log then named it as `few_values` | Documented |
 
 **Shown sites.** The manual said that only the nodes could subtract. After going back, both sums are saved, so every reader could.
@@ -22,7 +22,7 @@ The second rule ignores weights, and also forbids repeating a saved pooled set, 
 That costs one small request for each such upload, after its acceptance, so no round waits for it.
 
 **A contested tensor** cannot name the site without showing that its tensor has few or whole values. A study without named sums shows the same bit by the same withdrawal, so we only say so in the manual.
-A lying coordinator can contest any tensor, which is [a known leak](bug-telling-withdrawal.md) in a cheaper form.
+A lying coordinator can contest any tensor, which is [a known leak](bugs/telling-withdrawal.md) in a cheaper form.
 
 ## What held, by reading
 

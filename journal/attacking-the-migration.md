@@ -1,6 +1,6 @@
 # Attacking the migration and the forced starts: an independent review
 
-The question was whether all that release 0.3.0 stored opens whole, whatever the operator gets wrong, and whether [the ids of histories](bug-mending-across-a-forced-start.md) lose anything that 0.3.0 kept.
+The question was whether all that release 0.3.0 stored opens whole, whatever the operator gets wrong, and whether [the ids of histories](bugs/mending-across-a-forced-start.md) lose anything that 0.3.0 kept.
 The reviewer wrote none of that code. Each history was made by the real 0.3.0 program, and was migrated as [the guide](../docs/upgrading.md) says. Most were killed in the middle of a round.
 A history held if its study went on, the log verified against an earlier export and every site's receipts, a hospital's `report` passed, and no site or node raised an alarm.
 
@@ -27,12 +27,12 @@ A node that was down for all of that run cannot notice, but such nodes are a min
 **A forced start by mistake no longer undoes itself.** Two volumes were not mounted, so the cluster started from the third disk, which lagged by a version. Then the volumes were put back.
 In 0.3.0 the two logs won if they were two or more elections ahead, and lost if they were in the same term. Now the new history always wins, and the two nodes stop.
 That is safer, since the new history may have saved versions too. But the message told the operator to start both on empty folders, which gave the version up for good. It now points to [steps that undo the start](../docs/runbook.md#a-forced-start-gave-entries-up), and a test follows them.
-A node does not stop if the given-up entries were not in its snapshot yet, or if the new history's snapshot is beyond its own. It then sets its lines and models aside, and its log is replaced. That is [an open bug](bug-unmounted-volumes.md).
+A node does not stop if the given-up entries were not in its snapshot yet, or if the new history's snapshot is beyond its own. It then sets its lines and models aside, and its log is replaced. That is [an open bug](bugs/unmounted-volumes.md).
 
 **One wrong bit in the end of an audit log could raise a false alarm,** in 0.3.0 too. The node mended the line, but kept the damaged one and logged that the cluster had forgotten it.
 A line that differs from the log's in one byte now counts as back, since another history's line has its own salt or signature. Wider damage that leaves valid JSON still raises the alarm. Judging lines by the index instead would let a damaged index hide a true alarm.
 
 **A node could begin to serve without a study's newest model,** in 0.3.0 too. Its catching up took a missing file for one that was being written while a peer was asking for it, and counted it as fetched. We saw a cluster begin to serve from a survivor that lacked that file, which fits this cause.
-The same answer could let a node vote early. It now waits for the file's turn on the disk, and fetches the file if it is still missing. Other such starts [waited without saying why](bug-lost-model-unexplained.md).
+The same answer could let a node vote early. It now waits for the file's turn on the disk, and fetches the file if it is still missing. Other such starts [waited without saying why](bugs/lost-model-unexplained.md).
 
 We first guessed that the migration must keep the former sets of replicas. It need not, because their old folders have another cluster id.

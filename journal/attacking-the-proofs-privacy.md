@@ -18,8 +18,8 @@ We did not read how a node stores or erases an opened sum, and did not check the
 | **An agent's tasks grew without limit.** | Repeat a seal, advice or a question, and take no reply. Each added a task for good, so that 100 repeats made 3 tasks into 103. A site answers again in each later round, and round numbers are free. Each answer hashes the whole upload. | Fixed: one task for each piece of work. The three tests of `agent/floods.rs` failed first. |
 | Jobs of dead rounds stayed queued, each with an update. | Found by reading. | They now end with their round. No test shows it. |
 | **A plan could make the time of a proof depend on the update's zeros.** | Further digits are rounded in a scalar loop, which branched on zero. A value took 46 ns in a tensor of zeros, 51 ns in a dense one and 57 ns in a half-sparse one, and each is read four times. | Fixed: all take 52 ns. Those are the least of 60 runs of a release build, and no test holds them. Under a usual plan all took 1.65 ns even before. |
-| The time of masking shows unmoved tensors. | The search for the format stops early. | [Fixed](bug-masking-time.md) |
-| The finest plan takes eleven times a float32 model in memory. | The upload is one buffer. | [Fixed](bug-plan-fills-memory.md) |
+| The time of masking shows unmoved tensors. | The search for the format stops early. | [Fixed](bugs/masking-time.md) |
+| The finest plan takes eleven times a float32 model in memory. | The upload is one buffer. | [Fixed](bugs/plan-fills-memory.md) |
 
 A coordinator that answers every poll at once can also keep one core busy, and fill the agent's log with the lies that it catches. It could as well invite the site without end, so we left that.
 
@@ -41,7 +41,7 @@ A coordinator that answers every poll at once can also keep one core busy, and f
 | A cap on weights, or a cohort's weights, told to one site (G2) | They are in the context, and holders check them before they release a self seed. | Reading |
 | Limits that wrap the field, or a weight of zero (C9, C12) | Layouts and statements are checked as they are decoded. | Reading |
 
-G4 and G11 hold as far as sites can see to them: a deal serves one context, but only the coordinator keeps the retry rule, which is [a known issue](bug-sums-subtract.md).
+G4 and G11 hold as far as sites can see to them: a deal serves one context, but only the coordinator keeps the retry rule, which is [a known issue](bugs/sums-subtract.md).
 C6, C8, C10, C11, G5, G6, G9 and G10 are about wrong sums, speed or stored data, and were not this review's. C11's leak needs caps, which were not built.
 
 ## A wrong guess

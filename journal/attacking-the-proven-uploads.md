@@ -15,12 +15,12 @@ No attack got false words saved, or had an honest site convicted. The faults wer
 | A site has its true trailer accepted at one node, and then gives a false one to another node that holds its words. | The conviction voided the other sites' receipts, or aborted the round if it was sealed. | The second trailer is refused as `duplicate`. |
 | A site in an inquest sends a true answer with other edges, again and again. | A node verified the whole proof before each refusal, which takes up to a second. | Every refusal comes before the proof, and a proof always ends in a finding. |
 | An honest model has over 294,000 tensors. | Its forecast would outgrow an entry of the log, which a leader proposes for ever. We worked this out from the encoding, and did not play it. | A study with over 250,000 is refused. |
-| With noise, a site drops out whenever its noise points the wrong way. | It steers by 2.7 clips a round among eight honest sites. | [Fixed](bug-chosen-rounds.md). |
+| With noise, a site drops out whenever its noise points the wrong way. | It steers by 2.7 clips a round among eight honest sites. | [Fixed](bugs/chosen-rounds.md). |
 
 For the idle site, we also considered leaving sites out by turns. That takes up to a round for each site, and the difference of two attempts shows one site's size report.
 Lowering the cap however many sites kept still would let one short time box flatten a large study's weights for good.
 The fix has a price: one honest site that keeps still can now lower the cap, as one that drops out already could.
-If a sum has been opened on the model, or `least_weight_cap` forbids the fall, an idle site [still has every round aborted](bug-idle-site.md) until the root acts. The abort then says why.
+If a sum has been opened on the model, or `least_weight_cap` forbids the fall, an idle site [still has every round aborted](bugs/idle-site.md) until the root acts. The abort then says why.
 
 ## Limits that we measured
 
@@ -37,7 +37,7 @@ The model has 20M values, and its mean is half the bound. These figures follow f
 
 The excess was never above a thousandth of the bound, and a light site would gain more by claiming an ordinary weight.
 
-**False move marks can make uploads 14 times as long.** Three coarse sums give every tensor its finest unit, which was 319 bits for each float32 value among ten sites. That is bounded, but [a node's memory may not be planned for it](bug-repeats-on-purpose.md).
+**False move marks can make uploads 14 times as long.** Three coarse sums give every tensor its finest unit, which was 319 bits for each float32 value among ten sites. That is bounded, but [a node's memory may not be planned for it](bugs/repeats-on-purpose.md).
 A hostile site needs tensors that no honest site moves, so declaring those frozen prevents it.
 
 **A holder that is convicted between the seal and the opening costs that round.** The protocol's table said that a wrong share or a false complaint costs none.

@@ -7,12 +7,12 @@ The runs on real processes had three replicas. Their agent was patched to refuse
 
 | Finding | Seen on |
 |---|---|
-| [With named sums, one trainer has every round aborted](bug-one-site-disagrees.md) | Real processes: 9 rounds of 9. It is fixed for studies with `changing_sites` |
+| [With named sums, one trainer has every round aborted](bugs/one-site-disagrees.md) | Real processes: 9 rounds of 9. It is fixed for studies with `changing_sites` |
 | The audit log named sites whose update was zero, under an honest coordinator | Real processes: 3 sites of 5 |
-| [A holder that the round needs chooses the side](bug-side-refused.md) | Real processes: 8 versions of 8 |
-| [Queues of two seconds pause the log](bug-queues-pause-the-log.md) | Real replicas on a delayed network |
+| [A holder that the round needs chooses the side](bugs/side-refused.md) | Real processes: 8 versions of 8 |
+| [Queues of two seconds pause the log](bugs/queues-pause-the-log.md) | Real replicas on a delayed network |
 
-The second came with [a fix for the idle site's stall](bug-idle-site.md), which had such sites withdraw as `no_change`. That revealed and stored their whole update, which release 0.3.0 never did, so the fix was undone.
+The second came with [a fix for the idle site's stall](bugs/idle-site.md), which had such sites withdraw as `no_change`. That revealed and stored their whole update, which release 0.3.0 never did, so the fix was undone.
 No unit or bound widened the leak: a site whose values moved by the least float32 stayed under six lying plans, and a study with noise ignored the flag. But a crafted model could have made it a test for one patient, even against a trainer that clips its update. We did not build such a model.
 
 Two claims about disks hold only after a round has ended, as in release 0.3.0.

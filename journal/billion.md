@@ -9,7 +9,7 @@ So each node needs a machine of its own, and the sites need as few more as can h
 
 ## The answer
 
-**The memory target is met, but the run did not finish by itself.** Round 1 [stalled for lack of room](bug-room-for-uploads.md), although every node had the free space that we then asked for. We grew the nodes' folders, and the same run went on.
+**The memory target is met, but the run did not finish by itself.** Round 1 [stalled for lack of room](bugs/room-for-uploads.md), although every node had the free space that we then asked for. We grew the nodes' folders, and the same run went on.
 It saved both versions, and the largest node took 1,103 MB. The checker found no violation, and all three replicas served the same bytes. Both steps were checked in every tensor. Beyond the rounding of bfloat16, the largest relative error was 1.5e-4, against a limit of 1e-3.
 
 This is one run, of commit `dd7543cf`. We did not repeat it after the mend of that stall.
@@ -49,6 +49,6 @@ Node 3 led 0.9 s after the kill, and there was no other election. The report's `
 
 ## What else we saw
 
-- **Node 1 stepped aside for 5 s in round 2,** because that round's own uploads took its free space below what a round needs. Two sites moved to node 3, and each went back about 0.4 GB. [The bug's entry](bug-room-for-uploads.md) has more.
+- **Node 1 stepped aside for 5 s in round 2,** because that round's own uploads took its free space below what a round needs. Two sites moved to node 3, and each went back about 0.4 GB. [The bug's entry](bugs/room-for-uploads.md) has more.
 - **Node 2 stepped aside twice,** for 9 and 31 s, after calls between it and node 3 had waited over a second. Both began while version 2 was being made. We did not look for the cause.
-- **Our guess of 50 GB a node was wrong both ways.** A node used at most 31 GB. But it wants room that it does not use, and after the first mend it asked for 55 GB free beside its versions. [It now asks for 40 GB](bug-room-for-uploads.md).
+- **Our guess of 50 GB a node was wrong both ways.** A node used at most 31 GB. But it wants room that it does not use, and after the first mend it asked for 55 GB free beside its versions. [It now asks for 40 GB](bugs/room-for-uploads.md).

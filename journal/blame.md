@@ -32,7 +32,7 @@ A longer false proof is still refused and costs no round. It only convicts nobod
 
 ## Silence
 
-An honest site that lost its state looks just like a cheat that keeps silent. [We used to conclude](bug-suspect-without-state.md) that it must wait for an operator, since a returning cheat could get a wrong step saved. Now it can only spoil a round.
+An honest site that lost its state looks just like a cheat that keeps silent. [We used to conclude](bugs/suspect-without-state.md) that it must wait for an operator, since a returning cheat could get a wrong step saved. Now it can only spoil a round.
 
 | Rule | Why |
 |---|---|

@@ -1,6 +1,6 @@
 # Blurring a tensor with few values
 
-**The problem.** A review (U2) tuned a LayerNorm and a two-class head with five steps of AdamW, and got no version. Adam moves all elements of that bias by nearly the same amount, so [the guard against few values](bug-few-values.md) made every site withdraw. The only remedy lifted the guard for the whole model.
+**The problem.** A review (U2) tuned a LayerNorm and a two-class head with five steps of AdamW, and got no version. Adam moves all elements of that bias by nearly the same amount, so [the guard against few values](bugs/few-values.md) made every site withdraw. The only remedy lifted the guard for the whole model.
 
 **What we built.** If the charter's `blur` names such a tensor, the site multiplies each value of its update by a secret factor that is uniform from 0 to 2. For signs that fills the gaps exactly, so each site's part is uniform. The sum of the others' parts is then symmetric with one peak, and the best guess of a site's sign is the sign of the sum.
 The site does this before the encoding, so clipping, the size report and the proof all see the blurred update. A tensor is blurred only in a round in which the guard finds it, so `init` can write `blur = ["*"]` at no cost to other tensors.

@@ -359,7 +359,7 @@ No limit, timing, seed or workload was changed.
 
 | Test | Change |
 |---|---|
-| The deterministic simulation's check of the retry rule | It now always looks for what the newest set exposes beyond the earlier ones. It used to do so only while a site was exempt. If no site has been exempt on this version, the two agree, because the earlier sets passed and so expose nothing. They differ only after `retry_deadline_restarted` has ended an exemption, where the old check [refused a set that the rule allows](bugs.md#the-deterministic-simulation-held-an-old-exposure-against-a-repeated-set). |
+| The deterministic simulation's check of the retry rule | It now always looks for what the newest set exposes beyond the earlier ones. It used to do so only while a site was exempt. If no site has been exempt on this version, the two agree, because the earlier sets passed and so expose nothing. They differ only after `retry_deadline_restarted` has ended an exemption, where the old check [refused a set that the rule allows](bugs/first-bugs.md#the-deterministic-simulation-held-an-old-exposure-against-a-repeated-set). |
 
 ## Readers stop before the last export
 
@@ -666,7 +666,7 @@ Three other tests of that suite failed because the new log's first page was writ
 
 ## After the sweeps of release 0.2.0
 
-[The bugs](bugs.md#a-round-whose-shares-were-on-no-disk-went-on-for-the-abort-timeout) have the details. No limit, seed or storm changed.
+[The bugs](bugs/first-bugs.md#a-round-whose-shares-were-on-no-disk-went-on-for-the-abort-timeout) have the details. No limit, seed or storm changed.
 
 | Change | Reason |
 |---|---|
@@ -712,7 +712,7 @@ The author of the ninth check made this change. The test's first author then rea
 
 | Test | Change, and why |
 |---|---|
-| `the_first_seeds_keep_every_promise_and_reach_the_rare_paths` | It no longer requires a random seed to reach `withdrew: UpdateLost`. The first 300 seeds reached it only through [the gap between an upload's record and its file](bugs.md#three-tests-that-failed-just-before-the-release), which is now closed. The script `lost-upload` already requires that path in each of its seeds. An independent check found that not quite as strict, and asked for the path amid random storms. A new test now requires it there, with the script `uploads-lost-in-crashes`. A second independent check read that test and found it as strict. |
+| `the_first_seeds_keep_every_promise_and_reach_the_rare_paths` | It no longer requires a random seed to reach `withdrew: UpdateLost`. The first 300 seeds reached it only through [the gap between an upload's record and its file](bugs/first-bugs.md#three-tests-that-failed-just-before-the-release), which is now closed. The script `lost-upload` already requires that path in each of its seeds. An independent check found that not quite as strict, and asked for the path amid random storms. A new test now requires it there, with the script `uploads-lost-in-crashes`. A second independent check read that test and found it as strict. |
 
 ## A test that depended on a draw
 
@@ -722,15 +722,15 @@ It now makes the same assertions over twenty rounds. An independent check read t
 ## A test whose folder was gone
 
 `readers_see_only_true_prefixes_while_the_writer_appends_and_rewinds` dropped its temporary folder in its first line, and worked on files that were already removed.
-A rewind now [makes a file in that folder](bug-wrong-folder.md), so the test keeps the folder. Its steps and assertions are the same. An independent check found it as strict.
+A rewind now [makes a file in that folder](bugs/wrong-folder.md), so the test keeps the folder. Its steps and assertions are the same. An independent check found it as strict.
 
-`folders_without_a_mark_know_each_other_and_keep_out_one_from_before_their_restore` removes the marks to imitate release 0.2.0. It now also removes [the one in `log`](bug-folder-of-two-clusters.md), and is otherwise the same.
+`folders_without_a_mark_know_each_other_and_keep_out_one_from_before_their_restore` removes the marks to imitate release 0.2.0. It now also removes [the one in `log`](bugs/folder-of-two-clusters.md), and is otherwise the same.
 An independent check found it as strict. It removes every mark that it removed before, from the same four folders, and no assertion, wait or step has changed.
 The change was needed: a mark left in `log` would supply the id, and the test would pass without ever deriving one from the audit log.
 
 ## Tests that expected a scaled sum
 
-[Sums are no longer scaled](bug-scaled-sums.md), and these tests required that they were.
+[Sums are no longer scaled](bugs/scaled-sums.md), and these tests required that they were.
 
 | Test | Change |
 |---|---|
@@ -748,7 +748,7 @@ An independent check found all but one as strict. The test of the silent site ha
 
 | Test | Change, and why |
 |---|---|
-| `three_grow_to_five_past_a_frozen_leader_and_shrink_again` | It required the fifth replica to join while one of the four was frozen, which is [how the log was split](bug-growth-splits-the-log.md). The fourth still joins past a frozen leader. For the fifth, it now requires that the change waits and says why, that the study goes on, and that the change ends once the frozen node is back. The rest is as it was. |
+| `three_grow_to_five_past_a_frozen_leader_and_shrink_again` | It required the fifth replica to join while one of the four was frozen, which is [how the log was split](bugs/growth-splits-the-log.md). The fourth still joins past a frozen leader. For the fifth, it now requires that the change waits and says why, that the study goes on, and that the change ends once the frozen node is back. The rest is as it was. |
 | The random seeds' changes of nodes | The simulated operator does not give an order to grow that the ledger would refuse, since it would repeat it for ever. That takes a replacement or a revocation and then two additions. The script `growth-after-a-replacement` has that case. |
 | `a_ledger_restored_before_every_entry_ends_the_same` | It takes its snapshots with `Ledger::to_snapshot`, as a node does. The plain encoding is not a snapshot of a ledger that has yet to reach format 7. |
 
@@ -757,7 +757,7 @@ The seeds skip only orders that the ledger now refuses, and no check of theirs h
 
 ## Milestones and the tests of growth
 
-Commit `c4d0b3ad` added [milestones](bug-replaced-founder-comes-back.md), which are a second defence against an earlier cluster. An independent check read what it did to the tests, and ran nothing.
+Commit `c4d0b3ad` added [milestones](bugs/replaced-founder-comes-back.md), which are a second defence against an earlier cluster. An independent check read what it did to the tests, and ran nothing.
 
 | Change | As strict? |
 |---|---|
@@ -771,28 +771,28 @@ The smallest mend is a planted bug that only switches the milestones off, and a 
 
 | Test | Change, and why |
 |---|---|
-| The four tests in `operations/thief.rs` | They asserted that a spare node's kit could forge an upload, keys, a deal, a conviction and an operator's act. [That is fixed](bug-kits-without-a-vote.md), so new tests there and in `spare_kit.rs` assert the refusals. The old checks of who notices a forgery are kept, with a replica's kit, in the tests that are [expected to fail](bug-lying-replica.md). |
+| The four tests in `operations/thief.rs` | They asserted that a spare node's kit could forge an upload, keys, a deal, a conviction and an operator's act. [That is fixed](bugs/kits-without-a-vote.md), so new tests there and in `spare_kit.rs` assert the refusals. The old checks of who notices a forgery are kept, with a replica's kit, in the tests that are [expected to fail](bugs/lying-replica.md). |
 | `addresses_go_to_no_stranger_and_to_a_revoked_kit_only_if_it_is_a_nodes_or_asks_a_removed_node` | It asserted that a node which never joined gets an answer from `/peer/addresses`. It now asserts that it gets none. |
 
 An independent check found both as strict. Each old assertion about who notices a forgery still runs, before the one that is expected to fail.
 
 ## Tests that meet signed acts
 
-From format 7 on, [an act needs its operator's signature](bug-unsigned-acts.md).
+From format 7 on, [an act needs its operator's signature](bugs/unsigned-acts.md).
 
 | Test | Change, and why |
 |---|---|
 | The rigs of `ledger` (with `fuzz.rs` and `repeats.rs`), of `inquest` and of `decoders` | They sign each entry just before they apply it, as its operator or site would. |
 | The false node in `operations/rotation.rs` | It also answers `/v1/origin`, which the command now asks before it sends an act. |
 | `verify`: `the_ledgers_log_verifies_at_every_entry_though_the_nodes_clocks_disagree` | Its body became `write_log`, which three new tests share. It signs its entries, and keeps the `founded` line. |
-| `a_damaged_proof_fails_without_a_panic` | It copies the range proofs out of [their shared buffer](bug-member-fills-memory.md) to damage them. |
+| `a_damaged_proof_fails_without_a_panic` | It copies the range proofs out of [their shared buffer](bugs/member-fills-memory.md) to damage them. |
 
 An independent check found all four as strict. The rigs sign after the fuzzer has changed an entry and again for each repeat, so those entries still reach the ledger's rules and are not turned away as unsigned.
 The false node still gets the act and says yes, and the command must still refuse to believe it. The test in `verify` still verifies after every entry and requires the same tally. The proofs are damaged in the same 150 ways.
 
 ## Two tests that sent one figure twice
 
-A task now [takes each figure once](bug-second-report.md). Two tests sent several in one task only to look at each message, and keep all their assertions.
+A task now [takes each figure once](bugs/second-report.md). Two tests sent several in one task only to look at each message, and keep all their assertions.
 
 | Test | Change |
 |---|---|
@@ -803,7 +803,7 @@ An independent check found both as strict. They have the same inputs and asserti
 
 ## Tests that counted a site after it was shut out
 
-[Such a site is now taken out of an unopened sum](bug-revoked-site-counted.md).
+[Such a site is now taken out of an unopened sum](bugs/revoked-site-counted.md).
 
 | Test | Change |
 |---|---|
@@ -815,7 +815,7 @@ An independent check found these as strict. The one abort that is now allowed is
 
 ## A site that reboots before masking now withdraws
 
-These tests asked for the behaviour behind [the reuse of masks](bug-restored-masks.md).
+These tests asked for the behaviour behind [the reuse of masks](bugs/restored-masks.md).
 
 | Test | Change, and why |
 |---|---|
@@ -829,18 +829,18 @@ An independent check found these as strict. Each old form demanded the deal or t
 
 ## Each patient's time must be limited
 
-The scripts in `test_privacy.py` and `test_models.py` now pass `seconds_each`, which [is required](bug-patient-epsilon.md). `test_the_private_example_runs_for_either_unit` has no faults, and gives its rounds 3 s in place of 1 s, since an agent now stops if its patients might not fit.
+The scripts in `test_privacy.py` and `test_models.py` now pass `seconds_each`, which [is required](bugs/patient-epsilon.md). `test_the_private_example_runs_for_either_unit` has no faults, and gives its rounds 3 s in place of 1 s, since an agent now stops if its patients might not fit.
 
 An independent check found them as strict: no assertion was dropped, and one was added. The longer rounds are a cost of the fix, and its entry records that.
 
 ## A scale that was taken for a variance
 
-`sites_can_still_train_a_scale_below_zero` has a second model, since the scale in its first is [no longer taken for a possible variance](bug-negative-variance.md). Its assertion is the same for both.
+`sites_can_still_train_a_scale_below_zero` has a second model, since the scale in its first is [no longer taken for a possible variance](bugs/negative-variance.md). Its assertion is the same for both.
 An independent check found it as strict. The second model takes the path that the first used to take, and the test now asserts that its scale is noted as a possible variance.
 
 ## Tests that expected the retry rule to expose a site
 
-These asserted the behaviour that [the exemptions](bug-retry-exemptions.md) and [the repeated step](bug-repeated-step-shows-records.md) describe as bugs.
+These asserted the behaviour that [the exemptions](bugs/retry-exemptions.md) and [the repeated step](bugs/repeated-step-shows-records.md) describe as bugs.
 
 | Test | Change, and why |
 |---|---|
@@ -866,13 +866,13 @@ Each now plays the same case, asserts the promise, and is marked as expected to 
 
 | Test | Change, and why |
 |---|---|
-| `encoding`: the six whose names began with `a_known_limit` | They are the tests of [inexact steps](bug-inexact-steps.md), [the forged median](bug-clipped-differently.md), [repeats on purpose](bug-repeats-on-purpose.md) and [fine grids](bug-values-show-in-sum.md). The accuracy beside a site of weight 100,000, and the limit of six repeats, are still ordinary assertions. |
-| `encoding`: `fixed_bounds_last_for_one_version_even_if_all_sites_exceed_them` | It required that all 8 sites are clipped. It now requires that the logged number is the true one. The strict `fixed_bounds_give_way_...` is back as two [expected failures](bug-unfair-clipping.md), with the same updates. They also accept a round that is not saved, since wider bounds would reveal the outlier's update. |
-| `hostile`: `two_rounds_on_one_version_give_a_liar_a_sites_update_and_every_site_warns` | It is split. The attack is [an expected failure](bug-sums-subtract.md), and the warnings have an ordinary test. |
-| `hostile`: `holders_that_forget_what_they_confirmed_do_bare_a_victim`. `agent`: `a_kit_that_is_restored_between_two_studies_forgets_what_the_first_has_spent` | They are the tests of [a restored site](bug-restored-site-forgets.md). |
-| `test_a_known_limit_is_that_under_landlock_a_trainer_can_starve_the_process_that_ends_it` | It is a test of [the trainer's escapes](bug-trainer-escapes.md). |
+| `encoding`: the six whose names began with `a_known_limit` | They are the tests of [inexact steps](bugs/inexact-steps.md), [the forged median](bugs/clipped-differently.md), [repeats on purpose](bugs/repeats-on-purpose.md) and [fine grids](bugs/values-show-in-sum.md). The accuracy beside a site of weight 100,000, and the limit of six repeats, are still ordinary assertions. |
+| `encoding`: `fixed_bounds_last_for_one_version_even_if_all_sites_exceed_them` | It required that all 8 sites are clipped. It now requires that the logged number is the true one. The strict `fixed_bounds_give_way_...` is back as two [expected failures](bugs/unfair-clipping.md), with the same updates. They also accept a round that is not saved, since wider bounds would reveal the outlier's update. |
+| `hostile`: `two_rounds_on_one_version_give_a_liar_a_sites_update_and_every_site_warns` | It is split. The attack is [an expected failure](bugs/sums-subtract.md), and the warnings have an ordinary test. |
+| `hostile`: `holders_that_forget_what_they_confirmed_do_bare_a_victim`. `agent`: `a_kit_that_is_restored_between_two_studies_forgets_what_the_first_has_spent` | They are the tests of [a restored site](bugs/restored-site-forgets.md). |
+| `test_a_known_limit_is_that_under_landlock_a_trainer_can_starve_the_process_that_ends_it` | It is a test of [the trainer's escapes](bugs/trainer-escapes.md). |
 
-The two tests in `digits.rs` that read signs and quantized weights stay as they are. They show why the agent must recognize such updates, and that it does. [The promise](bug-few-values.md) is tested on real agents.
+The two tests in `digits.rs` that read signs and quantized weights stay as they are. They show why the agent must recognize such updates, and that it does. [The promise](bugs/few-values.md) is tested on real agents.
 
 An independent check found these as strict, but for two, which it mended:
 
@@ -884,7 +884,7 @@ The other expected failures accept a weaker attack than the old tests demanded. 
 
 ## Tests that used a site which took a question on trust
 
-[Such a site now keeps silent](bug-unchecked-question.md). [The last check](#the-last-check) has the verdict.
+[Such a site now keeps silent](bugs/unchecked-question.md). [The last check](#the-last-check) has the verdict.
 
 | Test | Change |
 |---|---|
@@ -897,7 +897,7 @@ The other expected failures accept a weaker attack than the old tests demanded. 
 
 ## Tests that went on from a spoiled version
 
-`a_site_that_forges_histograms_to_lift_a_bound_...` and `a_boost_that_the_sum_hides_is_caught_...` in `inquest/cheats.rs` saved further versions after a conviction for a saved round. [The study now waits there](bug-spoiled-version-built-on.md), so they require that wait, resume, and assert what they did before. An independent review read them, and found the new form as strict.
+`a_site_that_forges_histograms_to_lift_a_bound_...` and `a_boost_that_the_sum_hides_is_caught_...` in `inquest/cheats.rs` saved further versions after a conviction for a saved round. [The study now waits there](bugs/spoiled-version-built-on.md), so they require that wait, resume, and assert what they did before. An independent review read them, and found the new form as strict.
 
 ## Colluders in a study with noise
 
@@ -905,7 +905,7 @@ The other expected failures accept a weaker attack than the old tests demanded. 
 
 ## The log's mark follows the sync
 
-The store's `a_torn_write_loses_only_itself_but_the_same_harm_to_an_earlier_one_is_damage` imitated a torn write by garbling a write that had finished, and so required [the bug](bug-runbook-loses-versions.md).
+The store's `a_torn_write_loses_only_itself_but_the_same_harm_to_an_earlier_one_is_damage` imitated a torn write by garbling a write that had finished, and so required [the bug](bugs/runbook-loses-versions.md).
 It now garbles the same pages under the mark as it stands during the write. It also requires that the same harm to the finished write is found to be damage.
 
 `test_the_runbook_tries_a_surviving_disk_before_a_backup` only read the runbook. It now also runs the commands that are printed there.
@@ -925,7 +925,7 @@ An independent check found the two together as strict. The decoder in `stolen.rs
 
 | Test | Change, and why |
 |---|---|
-| `test_nodes_and_sites_go_forward_and_back_and_no_round_is_lost` | It restarts agents at any moment, in a study that needs every site. [Such an agent now withdraws](bug-restored-masks.md) if it has not masked. The test allows each restart one withdrawal, of that site and as `update_lost`, and requires that exactly those rounds are lost. The nodes' restarts must still lose none. Its name now ends in `no_node_costs_a_round`. |
+| `test_nodes_and_sites_go_forward_and_back_and_no_round_is_lost` | It restarts agents at any moment, in a study that needs every site. [Such an agent now withdraws](bugs/restored-masks.md) if it has not masked. The test allows each restart one withdrawal, of that site and as `update_lost`, and requires that exactly those rounds are lost. The nodes' restarts must still lose none. Its name now ends in `no_node_costs_a_round`. |
 | `test_three_thousand_sites_fit_the_first_screen_and_each_can_be_found` | A new log begins with the line `founded`, so the two line numbers that it expects are one higher. |
 
 An independent check found the dashboard's test as strict, since it pins both lines as exactly as before.
@@ -942,7 +942,7 @@ Commit `c635a28a` added the episodes exactly as the independent review wrote the
 | `grow-while-one-is-away` lets the absent node return if the growth waits | Yes. The study must go on during the wait, and the rest is played with five replicas as before. |
 | `retry-deadline` and `archive-and-go-back` accept a wait for the root | Yes. Each such wait is still reported as a broken promise, and the check tries every set of sites to see that none was safe. |
 | `kept.no_abort`, and the episodes' rule for aborts, excuse `site_shut_out` | **No.** Only a counted site's revocation between the seal and the opening must abort a round. The first rule did not look at the moment, and the second not at the site either. Both now do. |
-| `restore-and-an-old-disk` empties the node that says it is on the wrong folder | **No.** It did so before it asked for progress, and so hides that the two sound replicas wait for the third. A copy that asked for progress first broke B15, R1 and D16, through [an open bug](bug-restart-with-one-gone.md). The episode now asks for progress first. |
+| `restore-and-an-old-disk` empties the node that says it is on the wrong folder | **No.** It did so before it asked for progress, and so hides that the two sound replicas wait for the third. A copy that asked for progress first broke B15, R1 and D16, through [an open bug](bugs/restart-with-one-gone.md). The episode now asks for progress first. |
 | `cf2496fa`, the waiver that names no site | Yes. It excuses only a repeated set, and only until the next version. `retry.reveals_nobody` and `retry.keeps_its_rule` exempt nobody for it. |
 
 A second independent check read the mend of the two rules for aborts, "promises: excuse an abort only for a revocation after the seal", and found it stricter.
@@ -956,12 +956,12 @@ Each new form was run on release 0.2.0, where it must still show the old bug. [T
 
 | Episode or rule | Change, and why | On 0.2.0 |
 |---|---|---|
-| The three `grow-` episodes | The fifth replica [now waits](bug-growth-splits-the-log.md) for node 3. If it has not joined in 10 s, the study must go on meanwhile, and node 3 runs just until it has. The old disks are the same. | `grow-two-old-disks-and-a-restart` still splits the log |
-| `restore-and-an-old-disk` | After all its faults, the study must go on. Only then, a node that says it is on [the wrong folder](bug-wrong-folder.md) is emptied, as the runbook says, and the study must go on again. | It still serves old versions |
+| The three `grow-` episodes | The fifth replica [now waits](bugs/growth-splits-the-log.md) for node 3. If it has not joined in 10 s, the study must go on meanwhile, and node 3 runs just until it has. The old disks are the same. | `grow-two-old-disks-and-a-restart` still splits the log |
+| `restore-and-an-old-disk` | After all its faults, the study must go on. Only then, a node that says it is on [the wrong folder](bugs/wrong-folder.md) is emptied, as the runbook says, and the study must go on again. | It still serves old versions |
 | `retry-deadline` | After the same 60 s, the study may wait instead of going on. Then no set of the running sites may be safe, and `status` must name the missing site. The wait still counts as breaking B15, D16 and D32. | It still exposes the site |
 | `archive-and-go-back` | After `study restore`, the root signs the waiver that `status` asks for. The wait is judged in the same way. | It fails the new rule `retry.hides_changes` |
 | `kept.no_abort` | It allows `site_shut_out` if a counted site was revoked between the seal and the opening, and the rejection of a model that the episode vetoed. The new `admission.still_member` requires the first. | Not affected |
-| `counted.healthy_site`, in the episodes | A retry may also do without a healthy site if the set with all of them would [repeat a saved step](bug-repeated-step-shows-records.md). A study that invites only some sites need count only those. | Not affected |
+| `counted.healthy_site`, in the episodes | A retry may also do without a healthy site if the set with all of them would [repeat a saved step](bugs/repeated-step-shows-records.md). A study that invites only some sites need count only those. | Not affected |
 | `progress.nobody_exits` | Nodes may stop while all their logs are missing, and an agent while it has approved another charter. Both are new episodes. | Not affected |
 
 The verdicts on the first five rows are under [the check of the promises](#the-check-of-the-promises). An independent check found the last two as strict.
@@ -973,18 +973,18 @@ The checker, who wrote none of the fixes, made these changes. No limit, seed or 
 
 | Episode or rule | Change, and why |
 |---|---|
-| `versions.one_chain`, and every rule that looks a version up | They took a version's number for its place in the chain, which [a restore now rightly ends](bug-restore-reuses-numbers.md). The numbers may jump only at a `versions_lost` line, upwards, from the newest version, and once for each `cluster_restored` line. Every replica must serve the same bytes under both numbers. The new `restore.uses_no_number_twice` holds all that any client saw to one meaning for each number. |
-| `steps.as_the_optimizer_says` | FedAdam and FedYogi start at the square of `tau`, [as their paper does](bug-fedadam-start.md). In the two episodes of upgrades, release 0.2.0 makes the first step, so the checker starts at zero there. The bound is 1e-3 as before. |
-| `two-disks-lost` | With one empty disk and one old one, the cluster [now waits](bug-empty-folder-beside-old-disk.md). That wait still counts as breaking D16. The episode then follows the runbook, so that the remaining faults are played and no version may be missing. |
+| `versions.one_chain`, and every rule that looks a version up | They took a version's number for its place in the chain, which [a restore now rightly ends](bugs/restore-reuses-numbers.md). The numbers may jump only at a `versions_lost` line, upwards, from the newest version, and once for each `cluster_restored` line. Every replica must serve the same bytes under both numbers. The new `restore.uses_no_number_twice` holds all that any client saw to one meaning for each number. |
+| `steps.as_the_optimizer_says` | FedAdam and FedYogi start at the square of `tau`, [as their paper does](bugs/fedadam-start.md). In the two episodes of upgrades, release 0.2.0 makes the first step, so the checker starts at zero there. The bound is 1e-3 as before. |
+| `two-disks-lost` | With one empty disk and one old one, the cluster [now waits](bugs/empty-folder-beside-old-disk.md). That wait still counts as breaking D16. The episode then follows the runbook, so that the remaining faults are played and no version may be missing. |
 | `backups.one_state` | Stricter: a backup must hold the archived versions too. |
-| The storms of the episodes, and the timetables | A killed node now keeps its [witness](bug-restart-with-one-gone.md), so the old faults no longer led through the recovery gate. The storms draw three more faults, which erase it, and so does a timetable's loss of power. The exception is the one that also empties a disk, after which the cluster waits. The episode `power-and-a-lost-disk` plays that, and counts the wait as broken. |
+| The storms of the episodes, and the timetables | A killed node now keeps its [witness](bugs/restart-with-one-gone.md), so the old faults no longer led through the recovery gate. The storms draw three more faults, which erase it, and so does a timetable's loss of power. The exception is the one that also empties a disk, after which the cluster waits. The episode `power-and-a-lost-disk` plays that, and counts the wait as broken. |
 | `kept.no_abort` | It allows `too_few_moved` if the trainers' own records show that under three counted sites moved. The new `sums.hide_each_site` requires that such a sum is not opened. Only a new episode has such trainers. |
 | `kept.outlasts_minority` | Aggregators do not count among the nodes that were struck, so their loss excuses nothing. |
 | `uploads` | It failed once, with seed 4005. It made an offer at the moment of the leader's death and took only a refusal for right, but that election needed two terms, and after 1.5 s with no leader a node answers 503, as in 0.2.0. That is no verdict, and D5 allows none without a majority. The same node is now asked again for up to 10 s, and must give the same refusal as before. [The last check](#the-last-check) has the verdict. |
 | Three of the timetable's spoiled records | They took for granted that the studies start before the first fault. With seed 4003, on an overloaded machine, they started after 24 s, so the spoiled records were lawful. The voided acceptance now comes after the last fault, and the pretended outage begins with the first rounds. The rules are unchanged. |
 | `kept.no_abort`, again | It allows `one_site_outweighs` only if the healthy sites are too few, or are lopsided by the checker's own arithmetic. `sums.hide_each_site` requires that no lopsided sum is opened. Only the new episode `heavy-sites` has such weights. |
 | `log.acts_once` | Each waiver that comes with `study restore --waiver` may have one line, as one that `study allow-retry` brings. Only the new episode `go-back-without-a-site` uses that option, and the older episodes that go back needed no change. Its first draft brought one of the two waivers that the guide asks for. `status` then asked for the other, and `retry.wait_names_the_sites` failed because it wanted the site named that had been waived already. The episode now brings both and allows no wait, and the rule is unchanged. |
-| The first models, and the archive | Each study starts from values of its own, since [two studies from one model](bug-two-studies.md) are refused, and each node has [a second store](bug-archive-has-one-copy.md). These came with the fixes. The checker found them as strict, and `one-site-in-a-sum` now requires the refusal. |
+| The first models, and the archive | Each study starts from values of its own, since [two studies from one model](bugs/two-studies.md) are refused, and each node has [a second store](bugs/archive-has-one-copy.md). These came with the fixes. The checker found them as strict, and `one-site-in-a-sum` now requires the refusal. |
 
 ## Smaller changes that had no entry
 
@@ -1014,11 +1014,11 @@ These were expected failures, and have changed beyond losing their marks.
 
 An independent review compared these with their old forms, and found each as strict or stricter. The replacement may now take longer, but the old 10 s only kept an expected failure short, and the test still fails without its fix. Of the Rust and Python tests that gained a second store, it read `operations/archive.rs` and `test_system_calls.py`.
 
-The simulated HTTP in `testing/dst` changed with [the fix for slow links](bug-slow-links.md). It used to stop sending a request's body once the head of the reply had come. After a reply with status 202 it now goes on sending, as the real client does, since heartbeats come while the body is still on its way. The same review read that change and found it as strict: no fault, chance or limit changed, and other replies are treated as before.
+The simulated HTTP in `testing/dst` changed with [the fix for slow links](bugs/slow-links.md). It used to stop sending a request's body once the head of the reply had come. After a reply with status 202 it now goes on sending, as the real client does, since heartbeats come while the body is still on its way. The same review read that change and found it as strict: no fault, chance or limit changed, and other replies are treated as before.
 
 ## A process for each patient
 
-[The fix](bug-long-native-calls.md) makes each patient take 2 ms longer, so limits of 4 and 5 ms no longer suit a busy machine.
+[The fix](bugs/long-native-calls.md) makes each patient take 2 ms longer, so limits of 4 and 5 ms no longer suit a busy machine.
 
 - The membership attack in `test_privacy.py` has a limit of 30 ms in place of 4 ms, and rounds of 14 s in place of 2 s. Its patients and its assertions are the same.
 - The private example's test gives its rounds the time that the example's new limit needs.
@@ -1037,12 +1037,12 @@ An independent review read these entries and the changes to `test_true_epsilon.p
 
 | Test | Change |
 |---|---|
-| `a_cluster_restored_from_a_backup_keeps_its_record_and_waits_for_the_roots_waiver` | It went back to version 0 before the waiver, which [gave out a lost number](bug-restore-reuses-numbers.md). It now expects that to be rejected, goes back after the waiver, and checks the record of opened sums both before and after. |
+| `a_cluster_restored_from_a_backup_keeps_its_record_and_waits_for_the_roots_waiver` | It went back to version 0 before the waiver, which [gave out a lost number](bugs/restore-reuses-numbers.md). It now expects that to be rejected, goes back after the waiver, and checks the record of opened sums both before and after. |
 | `test_a_reader_that_saw_a_lost_version_is_told` | It passed whenever the command failed, or no hash differed. It now requires three commands to fail, to name the lost version and to show nothing. |
 | `test_a_running_site_that_saw_a_lost_version_stops_although_no_round_can_start`, and the test of the dashboard | They wait for the event, and not for 10 s or 5 s. The dashboard must be right as soon as it shows the newest version. |
 | `test_the_documented_rotation_works_after_a_backup_that_was_taken_beside_the_study` | It took backups until one's audit log ran past its ledger by chance. It now always puts a later export into the backup. |
 
-An independent review compared the last three rows with their old forms, and found the new ones as strict. The running site has longer to stop, but never stops without its fix. The review ran the test in the first row, and took its change from this table. It added a second dashboard, [without which a part of that fix was untested](bug-false-figures.md).
+An independent review compared the last three rows with their old forms, and found the new ones as strict. The running site has longer to stop, but never stops without its fix. The review ran the test in the first row, and took its change from this table. It added a second dashboard, [without which a part of that fix was untested](bugs/false-figures.md).
 
 ## Local tensors and tied weights
 
@@ -1051,7 +1051,7 @@ An independent review read the tests of tied weights, and found them as strict. 
 
 ## Receipts that outlast a restart
 
-These follow [the fix for lost updates](bug-accepted-updates-lost.md) and [that for refusals after a hang-up](bug-refusal-after-hang-up.md).
+These follow [the fix for lost updates](bugs/accepted-updates-lost.md) and [that for refusals after a hang-up](bugs/refusal-after-hang-up.md).
 
 | Change | Why |
 |---|---|
@@ -1061,7 +1061,7 @@ These follow [the fix for lost updates](bug-accepted-updates-lost.md) and [that 
 
 ## Inexact steps and unfair clipping
 
-These go with [inexact steps](bug-inexact-steps.md), [unfair clipping](bug-unfair-clipping.md), [FedAdam's start](bug-fedadam-start.md) and [vectors that look like variances](bug-vector-like-a-variance.md).
+These go with [inexact steps](bugs/inexact-steps.md), [unfair clipping](bugs/unfair-clipping.md), [FedAdam's start](bugs/fedadam-start.md) and [vectors that look like variances](bugs/vector-like-a-variance.md).
 
 | Test | The change |
 |---|---|
@@ -1088,7 +1088,7 @@ An independent review read these against their diff, and found each new form as 
 | Test | The change |
 |---|---|
 | `test_a_study_stops_when_the_pooled_evaluation_reaches_its_target` | It is now `test_a_study_pauses_when_...`. It requires a `target_reached` line for version 2, and then stops the study. It expects the same figures. |
-| `a_figure_from_fewer_than_three_sites_is_withheld` | It required a figure from three sites beside one with no records, which is [the leak](bug-lone-metric.md). It now pools the three alone, and also checks that two sites' bare sum is withheld. |
+| `a_figure_from_fewer_than_three_sites_is_withheld` | It required a figure from three sites beside one with no records, which is [the leak](bugs/lone-metric.md). It now pools the three alone, and also checks that two sites' bare sum is withheld. |
 | `sums_means_and_histograms_are_pooled_by_name` | Its empty histogram, which is now silence, has one count. It round-trips the stored form in both formats. |
 | `four_thousand_enormous_sites_do_not_wrap` | Each site has 1,000,000 records in a class, and not 1,100,000, which it got only by being scaled down. `a_bin_that_overflows_its_word_withholds_the_areas` covers the larger number. The hashes of ties may wrap. |
 | `scores_become_histograms_and_a_bad_evaluation_costs_only_itself` | A bad score now leaves the loss in, so the test requires the loss and no scores. |
@@ -1105,8 +1105,8 @@ An independent review read these against their diff, but for the dashboard's, an
 | Test | Change |
 |---|---|
 | `starting_a_study_from_a_model_that_was_trained_on_before_warns` | It is now `…_is_refused`, and expects a refusal for the same two models for which it expected a warning. |
-| The four expected failures of [two studies](bug-two-studies.md), now in `test_same_model.py` | They no longer try the subtraction. They assert the refusal and its advice, and that no upload is accepted. The second model's file now has other bytes than the first's. |
-| The five expected failures of [one site's sum](bug-one-site-sum.md) and [few values](bug-few-values.md), now in `test_one_sum.py` | They assert that no sum is opened, and what `status` advises. The heavy site has exactly nine tenths of the weight, where it had 99.8%. |
+| The four expected failures of [two studies](bugs/two-studies.md), now in `test_same_model.py` | They no longer try the subtraction. They assert the refusal and its advice, and that no upload is accepted. The second model's file now has other bytes than the first's. |
+| The five expected failures of [one site's sum](bugs/one-site-sum.md) and [few values](bugs/few-values.md), now in `test_one_sum.py` | They assert that no sum is opened, and what `status` advises. The heavy site has exactly nine tenths of the weight, where it had 99.8%. |
 | `the_default_colluders_leave_room_for_a_small_quorum` | It expected 6 colluders in a quorum of 8, which was the bug. It expects 2. |
 | `a_variance_that_decays_evenly_sets_off_no_warning_of_few_values` | Its update had one value, which now passes in any tensor. It has two, and expects the same. A new test covers updates of one value. |
 | `test_an_agent_warns_once_of_an_update_whose_values_are_few` | Its update had one value. `test_it_sends_them_with_one_warning_if_the_charter_accepts_the_risk` takes its place with signs, and expects the same one warning in two rounds. |
@@ -1119,7 +1119,7 @@ An independent review read the new Python tests, and found them stricter: they a
 
 ## Two heavy sites
 
-The sum of two heavy sites and some light ones [is no longer opened](bug-one-site-sum.md). [The last check](#the-last-check) has the verdict.
+The sum of two heavy sites and some light ones [is no longer opened](bugs/one-site-sum.md). [The last check](#the-last-check) has the verdict.
 
 | Test | Change |
 |---|---|
@@ -1130,28 +1130,28 @@ The sum of two heavy sites and some light ones [is no longer opened](bug-one-sit
 
 | Test | Change |
 |---|---|
-| The expected failure of [a retry that shows records](bug-retry-shows-records.md) | Its case, a changed weight, now passes in `changed_weights.rs`. The expected failure is now the case that remains, a changed update with the same weight. |
-| `a_run_that_collapsed_does_not_clip_the_one_that_replaces_it` | It asserted the exception that [the colluder used](bug-clipped-differently.md). It asserts the same for format 6, and that format 7 clips as the earlier run did. |
+| The expected failure of [a retry that shows records](bugs/retry-shows-records.md) | Its case, a changed weight, now passes in `changed_weights.rs`. The expected failure is now the case that remains, a changed update with the same weight. |
+| `a_run_that_collapsed_does_not_clip_the_one_that_replaces_it` | It asserted the exception that [the colluder used](bugs/clipped-differently.md). It asserts the same for format 6, and that format 7 clips as the earlier run did. |
 
 ## Tests of a node's failure
 
-The two tests of [a punctual site that was left out](bug-punctual-site-left-out.md) moved to `node_failures.rs`. Besides taking the node out of those that answer, they now tell the scheduler when it failed, as a node does. Their limits are the same.
+The two tests of [a punctual site that was left out](bugs/punctual-site-left-out.md) moved to `node_failures.rs`. Besides taking the node out of those that answer, they now tell the scheduler when it failed, as a node does. Their limits are the same.
 
 An independent review compared both with their old forms, and found them as strict: they demand the same 3 s without a decision, and fail without the fix. They take the time of the failure as given, so the review checked on real processes that the nodes notice it.
 It replaced one new test itself, and [the last check](#the-last-check) has the verdict. `a_new_leader_gives_back_what_the_last_ones_death_undid_wherever_in_the_box_that_came` passed without the fix. It now uses a low `inclusion`, and requires exactly 612 s without a failure and 686 s with one.
 
 ## Strangers and outsiders
 
-- The test of a charter's lists of members in `alliance/studies.rs` required every `not_in_study` line to name the study. That [let a site confirm a guess at the name](bug-study-names.md).
+- The test of a charter's lists of members in `alliance/studies.rs` required every `not_in_study` line to name the study. That [let a site confirm a guess at the name](bugs/study-names.md).
   It now requires the name in the line of the poll, which has the charter's digest, and no name in all the others.
 - `test_a_stranger_that_keeps_calling_soon_stops_adding_audit_lines` called until a deadline of minutes and allowed 87 lines. It now makes 192 requests and allows 65 lines, with one more for every five minutes. It also checks that each refusal that was heard is counted.
-- The test of [a revoked reader](bug-revoked-reader.md) took any failure within 60 s as the right outcome. It now waits 5 s, requires the failure to be that the node is unavailable, and covers a revoked site too.
+- The test of [a revoked reader](bugs/revoked-reader.md) took any failure within 60 s as the right outcome. It now waits 5 s, requires the failure to be that the node is unavailable, and covers a revoked site too.
 
 An independent review read the two Python tests, and found them stricter.
 
 ## Aggregators that take no uploads
 
-These follow [the fix for spoiled sums](bug-spoiled-sum.md) and [that for false refusals](bug-false-refusals.md).
+These follow [the fix for spoiled sums](bugs/spoiled-sum.md) and [that for false refusals](bugs/false-refusals.md).
 
 | Change | Why |
 |---|---|
@@ -1160,8 +1160,8 @@ These follow [the fix for spoiled sums](bug-spoiled-sum.md) and [that for false 
 | In `thief.rs` and `aggregator.rs`, an aggregator's forged upload, batches and standby copies must all be turned down. Before, the first was refused by the ledger, and some of the others were taken | Stricter |
 | The test of false projections is marked `lying-replica`, and is otherwise unchanged | It puts the batch straight into the log, which only a replica can now do |
 | `test_starting_a_silent_replica_empty_beside_an_old_disk_loses_no_version`, `test_two_replicas_of_three_need_no_operator_after_one_of_them_restarts`, `a_founder_that_was_replaced_after_a_growth_and_copies_of_two_others_form_no_second_cluster` | They are no longer expected to fail. The faults are the same. The first also runs without the witness and has the lost disk found again, and the second also has a reboot |
-| `test_status_names_who_waits_for_whom_…`, `test_the_wait_ends_by_itself_…` and the rest of `test_waiting.py`; `with_one_of_three_gone_for_good_a_power_loss_waits_for_the_operators_word`; `the_operators_word_covers_a_damaged_log_once_it_has_caught_up` | They asserted that a mere crash waits, or relied on it, which was [the bug](bug-restart-with-one-gone.md). The restarted nodes now lose their witnesses, as in a power cut, and the assertions are the same |
-| `a_floor_that_nobody_holds_any_more_does_not_stall_the_cluster` | A node that only crashed has no floor now, so the two lose power. The floor's holder is put back to an old disk and not wiped, since [a wiped one must now stop them](bug-empty-folder-beside-old-disk.md) |
+| `test_status_names_who_waits_for_whom_…`, `test_the_wait_ends_by_itself_…` and the rest of `test_waiting.py`; `with_one_of_three_gone_for_good_a_power_loss_waits_for_the_operators_word`; `the_operators_word_covers_a_damaged_log_once_it_has_caught_up` | They asserted that a mere crash waits, or relied on it, which was [the bug](bugs/restart-with-one-gone.md). The restarted nodes now lose their witnesses, as in a power cut, and the assertions are the same |
+| `a_floor_that_nobody_holds_any_more_does_not_stall_the_cluster` | A node that only crashed has no floor now, so the two lose power. The floor's holder is put back to an old disk and not wiped, since [a wiped one must now stop them](bugs/empty-folder-beside-old-disk.md) |
 | `random_faults` in the `cluster` suite, and the seeds | They required the cluster to go on by itself when one replica has lost its disk and another its power, which cannot be told from the bug. Once the faults are over and no leader has come, an operator now restarts with `--trust-disk` the nodes that lost power and nothing else, and only while some disk is really lost. Every other wait still fails. The faults and their chances are the same. In 300 seeds, 44 needed that word |
 | The model checker's third property | The runbook's table now counts an empty replica as gone, and the property follows it |
 | `a_replaced_founder_that_kept_its_kit_…` | An empty folder now stops the old copies before the milestone is asked, so node 3 is on an old folder. The operator's and the auditor's kits are given the present addresses too: the test failed once because `cluster replace` had ended before the operator's kit listed the new node |
@@ -1195,7 +1195,7 @@ It fails without its fix. The one about the unread log has a second case, and th
 
 ## A thief's invitation, after the fix for restores
 
-`one_invitation_from_a_stolen_node_does_not_end_a_sites_part_in_the_study` failed every time. A site that sees the round number jump now [asks whether its receipt and version are still there](bug-restore-unnoticed.md), and the test's thief did not answer, so the site rightly never joined its round.
+`one_invitation_from_a_stolen_node_does_not_end_a_sites_part_in_the_study` failed every time. A site that sees the round number jump now [asks whether its receipt and version are still there](bugs/restore-unnoticed.md), and the test's thief did not answer, so the site rightly never joined its round.
 The test did not notice, because it took any message for the site's keys, and then waited in vain for the site to stop. The thief now gives true answers to both questions, and the test waits for keys in the thief's round. Its assertions are the same.
 
 ## Hung trainers, new leaders and going back
@@ -1212,7 +1212,7 @@ The fourth is as strict: it tries for 5 s in place of 60 s, but the old form pas
 
 ## The planted bug of a log that is not synced
 
-`a_log_that_is_not_synced_forks_after_a_power_cut` stopped finding a fork. The planted bug also skipped the sync of a new log file, so a power cut lost the whole file, and nodes [now notice that and stop](bug-lost-logs-unnoticed.md).
+`a_log_that_is_not_synced_forks_after_a_power_cut` stopped finding a fork. The planted bug also skipped the sync of a new log file, so a power cut lost the whole file, and nodes [now notice that and stop](bugs/lost-logs-unnoticed.md).
 The bug now skips only the syncs of commits, as its description always said. The test, its seeds and the promise that it must see broken are the same.
 
 ## The tests of proofs and of a fifth voter
@@ -1222,7 +1222,7 @@ An independent review of the gate's last fixes made these changes. [The last che
 | Test | Change |
 |---|---|
 | `a_witness_is_void_once_its_farewell_has_served_another_machine` | Stricter. The rig's cut links delivered their messages when they healed, so C did hear of the start that it was meant to miss, and the test passed with its bug planted. Its links now lose them, and it fails with that bug |
-| `two_old_disks_from_before_the_fifth_voter_do_not_help_to_forget_a_command` | It failed in 4 of 32 runs on a busy machine. Node 5 had sometimes not yet caught up when two other disks were put back, so three voters of five lacked their data, and the cluster [rightly waited](bug-empty-folder-beside-old-disk.md). It now waits for node 5 first. The faults and the assertions are the same |
+| `two_old_disks_from_before_the_fifth_voter_do_not_help_to_forget_a_command` | It failed in 4 of 32 runs on a busy machine. Node 5 had sometimes not yet caught up when two other disks were put back, so three voters of five lacked their data, and the cluster [rightly waited](bugs/empty-folder-beside-old-disk.md). It now waits for node 5 first. The faults and the assertions are the same |
 
 The same review compared the entries above for the gate, receipts and aggregators with the tests. It found them as strict, given what the fixes now promise, but for one.
 `random_faults` gave the operator's word to any replica that was still recovering while some disk was in doubt, which could have hidden another wait. It now gives it only to one that waits for nothing but such disks, as the seeds do, and looks up to three times.
@@ -1232,16 +1232,16 @@ It did not compare the changes to the model checker's third property, to the scr
 
 | Test | The change |
 |---|---|
-| `test_tied_weights_do_not_drift_apart_if_the_first_model_has_two_copies` | It was expected to fail, and wanted six versions. It now requires that the sites withdraw with a reason, which is [the fix](bug-ties-without-a-note.md). The workload and the limit on the drift are the same. |
-| `subnormal_updates_make_no_garbage_under_the_least_bounds` | It has its first assertions again, which allow no repeat with two words. Four of its five cases pass. The fifth, a step of 1e-45 under a limit of 1e30, is now `a_subnormal_update_is_saved_under_the_widest_limit`, an expected failure of [the tiny steps](bug-tiny-steps.md). Garbage still fails it. It used to pass only because that step was saved as none. |
+| `test_tied_weights_do_not_drift_apart_if_the_first_model_has_two_copies` | It was expected to fail, and wanted six versions. It now requires that the sites withdraw with a reason, which is [the fix](bugs/ties-without-a-note.md). The workload and the limit on the drift are the same. |
+| `subnormal_updates_make_no_garbage_under_the_least_bounds` | It has its first assertions again, which allow no repeat with two words. Four of its five cases pass. The fifth, a step of 1e-45 under a limit of 1e30, is now `a_subnormal_update_is_saved_under_the_widest_limit`, an expected failure of [the tiny steps](bugs/tiny-steps.md). Garbage still fails it. It used to pass only because that step was saved as none. |
 
 ## Planted signs, a hang-up under `nohup`, and an unused model
 
 | Test | Change |
 |---|---|
-| Both tests of the `planted` suite | Their updates are signs, which [a site now withdraws](bug-few-values.md), so no round was saved. Their charter now accepts that risk. The updates, the faults and the search are the same. |
+| Both tests of the `planted` suite | Their updates are signs, which [a site now withdraws](bugs/few-values.md), so no round was saved. Their charter now accepts that risk. The updates, the faults and the search are the same. |
 | `test_dev_leaves_no_process_behind_however_it_ends` | Under `nohup`, `wardround dev` inherited the order to ignore a hang-up, and rightly went on. The test now starts it with the usual handling of that signal. |
-| `every_field_of_the_site_events_is_refused_or_gives_noise_or_is_harmless` | It hears the new field `unused_model`, and lists it among those that the state machine never reads. That field has since been [removed](bug-restored-cluster-frees-a-model.md), and the test is as it was. |
+| `every_field_of_the_site_events_is_refused_or_gives_noise_or_is_harmless` | It hears the new field `unused_model`, and lists it among those that the state machine never reads. That field has since been [removed](bugs/restored-cluster-frees-a-model.md), and the test is as it was. |
 
 ## A frozen process that answers before it hears of its successor
 
@@ -1256,7 +1256,7 @@ A site whose node was slow moved to the thief and heard the victim's news, so th
 
 ## For the log's second file
 
-Each replica now [keeps its log twice](bug-logs-damaged-in-different-records.md), and repairs damage to one file by itself.
+Each replica now [keeps its log twice](bugs/logs-damaged-in-different-records.md), and repairs damage to one file by itself.
 
 | Change | As strict? |
 |---|---|
@@ -1293,7 +1293,7 @@ It found no test that had to be mended. Where a row says "not comparable", the p
 | The replaced founder | Yes. The two old copies must wait for exactly the same nodes. Kits learn addresses with their next use, so copying them in hides no broken promise. |
 | The snapshot that waits for a dead leader | Yes. The limit of 8 s is gone, but the snapshot is now never released, so the bug would hang the test. |
 | A thief's invitation; the planted bug of the log; proofs and a fifth voter; `random_faults` | Yes. The planted bug is narrower, so it is harder to catch. |
-| The trainer's `oom_score_adj`, and the unread log | Yes. The first no longer tries an agent that runs as root, which [the fix does not protect](bug-trainer-escapes.md). |
+| The trainer's `oom_score_adj`, and the unread log | Yes. The first no longer tries an agent that runs as root, which [the fix does not protect](bugs/trainer-escapes.md). |
 | `a_new_leader_gives_back_...` | Stricter. It pins all three times. |
 | Ties without a note | Yes. It keeps the limit on the drift, and also asks for the reason. |
 | Planted signs, `nohup` and the unused model | Yes. |
@@ -1316,14 +1316,14 @@ The three tests in which an aggregator sends a false report write that message b
 
 Someone who did not write them read the last allowances in `kept.no_abort` and `log.acts_once`, which are listed [for the fifth check](#for-the-fifth-check). They excuse only an abort that the checker's own arithmetic requires, and one line for each waiver that was given.
 
-The checker's rule `kept.outlasts_minority` let a round leave out a site in good standing only after a sum had been opened on the same version. It now also allows that after four attempts at a version, one of them aborted for `one_site_outweighs`, since [the leader then takes a heavy site out](bug-heavy-site-sits-out.md). In every other history it is as strict as before.
+The checker's rule `kept.outlasts_minority` let a round leave out a site in good standing only after a sum had been opened on the same version. It now also allows that after four attempts at a version, one of them aborted for `one_site_outweighs`, since [the leader then takes a heavy site out](bugs/heavy-site-sits-out.md). In every other history it is as strict as before.
 An independent review found this looser, as the fix requires. In such a round it is also looser than it need be, since it does not check that the site which was left out is a heavy one. Only the ledger's tests check that. [The change has since been undone](#a-heavy-site-voids-no-receipt).
 
-`test_later_versions_can_be_archived_although_an_old_one_is_damaged_on_every_node` was an expected failure that gave the plain command. [The fix](bug-lost-version-blocks-archive.md) needs the operator's word, so the test now requires that the plain command stops and names `--except`, and that it succeeds with that option.
+`test_later_versions_can_be_archived_although_an_old_one_is_damaged_on_every_node` was an expected failure that gave the plain command. [The fix](bugs/lost-version-blocks-archive.md) needs the operator's word, so the test now requires that the plain command stops and names `--except`, and that it succeeds with that option.
 
 ## A heavy site voids no receipt
 
-Loosening `kept.outlasts_minority` for a heavy site was wrong: the system should have been mended. A heavy site is now [left out when the cohort is formed](bug-heavy-site-sits-out.md), before anyone has a receipt.
+Loosening `kept.outlasts_minority` for a heavy site was wrong: the system should have been mended. A heavy site is now [left out when the cohort is formed](bugs/heavy-site-sits-out.md), before anyone has a receipt.
 The checker's rule is again word for word what it was before, and the exception is gone from [the list of promises](../docs/promises.md). A new test in `sim.rs` plays such a study under that rule.
 
 These tests in the ledger's `heavy_sites.rs` named the old mechanism, and changed with it.
@@ -1345,18 +1345,18 @@ An independent review confirmed that the whole checker is byte for byte what it 
 
 ## The wait for a slow proof
 
-`an_online_site_that_is_still_making_its_proof_is_invited` was an expected failure in which the proofs never came. It could have passed only if a silent site took part for longer, which [the fix](bug-slow-proof-suspends.md) must not allow.
+`an_online_site_that_is_still_making_its_proof_is_invited` was an expected failure in which the proofs never came. It could have passed only if a silent site took part for longer, which [the fix](bugs/slow-proof-suspends.md) must not allow.
 It is now in `slow_proofs.rs`, with the same sites and the same assertion. The proofs come a second before the wait ends, and no round may start before them. Another test there requires that a site whose proof never comes is not invited.
 An independent review found the change sound. The old test demanded an invitation with no proof at all, and so was wrong. The new one demands the same full invitation, at once, and fails if the leader waits only 5 s.
 
 ## The seeds that stalled beside a lost disk
 
-`seed_9303351_goes_on_after_repeated_crashes_beside_a_lost_disk` was an expected failure. With [the fix](bug-crashes-beside-a-lost-disk.md) it is `seeds_that_once_stalled_beside_a_lost_disk_keep_every_promise`, which also runs seed 9105206 and allows no violation.
+`seed_9303351_goes_on_after_repeated_crashes_beside_a_lost_disk` was an expected failure. With [the fix](bugs/crashes-beside-a-lost-disk.md) it is `seeds_that_once_stalled_beside_a_lost_disk_keep_every_promise`, which also runs seed 9105206 and allows no violation.
 The model checker's table of waits gained the row for four voters, and counts a voter with a witness as one that has lost nothing. Neither applies to its earlier searches.
 
 ## For the inquest's tighter proof
 
-Five tests are about a cheat that an inquest lets through, and [the new proof](bug-hidden-boost.md#fixed-the-inquests-slack) convicts that cheat at once. They now run with batches that have no length rows, as those of format 6 do. Their sites, attacks and assertions are the same.
+Five tests are about a cheat that an inquest lets through, and [the new proof](bugs/hidden-boost.md#fixed-the-inquests-slack) convicts that cheat at once. They now run with batches that have no length rows, as those of format 6 do. Their sites, attacks and assertions are the same.
 
 | Test | What covers the new proof |
 |---|---|
@@ -1369,7 +1369,7 @@ The `binding` suite has learned to change the new value of a scope.
 
 ## More words for tiny steps
 
-These changed with [the fix for tiny steps](bug-tiny-steps.md).
+These changed with [the fix for tiny steps](bugs/tiny-steps.md).
 
 | Test | The change |
 |---|---|
@@ -1383,12 +1383,12 @@ An independent review found each of these as strict as before, or stricter. So a
 
 ## A check of the changes for the log, the gate, the archive and slow uploads
 
-An independent review read the changes to existing tests that came with [the log's second file](#for-the-logs-second-file), [the stalled seeds](#the-seeds-that-stalled-beside-a-lost-disk), [`--except`](bug-lost-version-blocks-archive.md) and [the wait for a peer's verdict](bug-upload-sent-again-under-load.md). Each test is at least as strict as before.
+An independent review read the changes to existing tests that came with [the log's second file](#for-the-logs-second-file), [the stalled seeds](#the-seeds-that-stalled-beside-a-lost-disk), [`--except`](bugs/lost-version-blocks-archive.md) and [the wait for a peer's verdict](bugs/upload-sent-again-under-load.md). Each test is at least as strict as before.
 One change had no entry here: `a_revoked_replica_is_voted_out_only_once_a_majority_of_the_others_have_every_model` runs 24 seeds in place of 12. They include the former ones, and all must pass.
 
 ## For mending more logs
 
-These changed with [the later fixes for damaged logs](bug-logs-damaged-in-different-records.md). An independent review found each as strict as before, or stricter.
+These changed with [the later fixes for damaged logs](bugs/logs-damaged-in-different-records.md). An independent review found each as strict as before, or stricter.
 
 | Test | The change |
 |---|---|
@@ -1398,7 +1398,7 @@ These changed with [the later fixes for damaged logs](bug-logs-damaged-in-differ
 
 ## For the log's pages and histories
 
-These changed with [the log's new pages](bug-logs-damaged-in-different-records.md#pages-that-say-what-they-are) and [the ids of histories](bug-mending-across-a-forced-start.md).
+These changed with [the log's new pages](bugs/logs-damaged-in-different-records.md#pages-that-say-what-they-are) and [the ids of histories](bugs/mending-across-a-forced-start.md).
 An independent review found each as strict, but for one. No test of the migration read a torn write of release 0.2.0, so `a_torn_write_of_0_2_0_loses_only_itself` now does.
 
 | Test | The change |
@@ -1427,7 +1427,7 @@ An independent review found each as strict. The last is now called `an_old_text_
 
 ## For unequal weights
 
-These changed with [the wait for balanced weights](bug-unequal-weights.md).
+These changed with [the wait for balanced weights](bugs/unequal-weights.md).
 An independent review found both as strict. The first two still need the advice that follows an abort at that check. The agent takes the charter only if it has the approved digest.
 
 | Test | The change |
@@ -1509,7 +1509,7 @@ The same reading found the changed tests of ranks and launchers, and that of `te
 ## For proven uploads
 
 [The reviewer of their privacy](attacking-the-proofs-privacy.md) judged the changes since `00428abc`, having written none of them. The authors' records are in [blame](blame.md#changed-tests), [the ledger](proofs-in-the-ledger.md#changed-tests),
-[the intake](proven-intake.md#changed-tests), [the encoding](one-encoding.md#changed-tests), [the body](upload-body.md#changed-tests) and [the unmounted volumes](bug-unmounted-volumes.md).
+[the intake](proven-intake.md#changed-tests), [the encoding](one-encoding.md#changed-tests), [the body](upload-body.md#changed-tests) and [the unmounted volumes](bugs/unmounted-volumes.md).
 It read the differences in most of the fault tests and checkers. About 270 long names of tests and helpers have gone, most with the old encoding and inquest. It compared those with the new suites by name, and read about fifteen.
 It did not read the changes to `binding`, the decoders' fuzzer, the auditor's tests, or the tests of the model, the dashboard and the monitoring.
 
@@ -1550,9 +1550,9 @@ It judged the tests of the audit verifier, the migration, the site machine's inq
 
 | The change | Verdict |
 |---|---|
-| Most of `secagg/tests/encoding` was deleted | **Weaker.** Nothing played heavy tails, or large cohorts that are drawn anew. Nothing compared what a site sends in two sums. The encoding's `many_sites.rs`, `retries.rs`, `endless.rs` and `misfits.rs` port those cases, the last three on shorter tensors. They found no wrong step and no leak, but [four studies repeated more rounds](bug-needless-repeats.md), and one still does. Tests of check words, forged histograms, strict rounds and cut tensors went with those mechanisms, and the ignored measurements were not ported. |
+| Most of `secagg/tests/encoding` was deleted | **Weaker.** Nothing played heavy tails, or large cohorts that are drawn anew. Nothing compared what a site sends in two sums. The encoding's `many_sites.rs`, `retries.rs`, `endless.rs` and `misfits.rs` port those cases, the last three on shorter tensors. They found no wrong step and no leak, but [four studies repeated more rounds](bugs/needless-repeats.md), and one still does. Tests of check words, forged histograms, strict rounds and cut tensors went with those mechanisms, and the ignored measurements were not ported. |
 | The encoding's true mean took each site's clipping from the encoder | **Weaker**, and not listed. It now works the factor out from the round's bound, and compares the two. |
-| Garbage in narrow words costs two rounds, and the simulator counts them within one version | **Weaker than D35.** [A cheat that stops after one round is never named](bug-spoiler-passes-for-a-wrap.md), which has been fixed since. The simulator had no such rule before. Its excuses for a second cheat and a flipped bit are needed, since an inquest examines one row. |
+| Garbage in narrow words costs two rounds, and the simulator counts them within one version | **Weaker than D35.** [A cheat that stops after one round is never named](bugs/spoiler-passes-for-a-wrap.md), which has been fixed since. The simulator had no such rule before. Its excuses for a second cheat and a flipped bit are needed, since an inquest examines one row. |
 | FedAdam's round need not be repeated | The accuracy is as strict, but any number of repeats passed. Now at most one does. |
 | The LoRA upload may have 170 kB more | The proof is new, and the slack above the real upload is no larger than before. A round now sends 2.6 times the adapter. |
 | The wrap fixture's second tensor has 51,000 values | As strict. One of 2,000 now has 64 bits, and cannot wrap. |
@@ -1620,9 +1620,9 @@ A second reader, who wrote none of them, read the changes to existing tests, che
 | Test or checker | As strict as before? |
 |---|---|
 | `check_episode.py` (`cap_restored`) | **Looser than the new rule needs.** Any such line now lifts `retry.one_cap` for its model, and nothing checks its value. It should demand an earlier version's cap, as `weights.rs` does. |
-| `weights.rs` in testing/checker | **Looser, as the product is.** A cap may return to a higher one of any earlier version, also [after an opened sum](bug-cap-of-an-undone-step.md). The sums under both caps must still hide each site. It does not limit the number of returns. |
+| `weights.rs` in testing/checker | **Looser, as the product is.** A cap may return to a higher one of any earlier version, also [after an opened sum](bugs/cap-of-an-undone-step.md). The sums under both caps must still hide each site. It does not limit the number of returns. |
 | dst `waivers.rs` | **Looser.** After going back, the root also signs for changed training, if any version has ever clipped a site. So a needless wait at an unclipped step passes in such a study. It should count only the versions that were undone. |
-| dst `retry.rs` | Stricter, since it closes both gaps of the table above. **Looser, rightly,** in that [a scoring round binds no later set](bug-scoring-round-binds-training.md). It takes the log's word on which sums had updates. |
+| dst `retry.rs` | Stricter, since it closes both gaps of the table above. **Looser, rightly,** in that [a scoring round binds no later set](bugs/scoring-round-binds-training.md). It takes the log's word on which sums had updates. |
 | dst `closing.rs` | The test was wrong, since it judged by an `inclusion` that had been amended to 0. It excuses only rounds that were invited under such an amendment. |
 | `a_numbered_variance_of_a_study_that_began_without_notes…` | **Looser.** It has the old case, but applies the fix itself. It would pass if the nodes' only call, in `unmask/base.rs`, were deleted. Only a run by hand has covered that call, which needs a test with a migrated charter. |
 | `test_a_flare_site_that_only_scores_has_a_figure` | **Changed workload.** It passes the new `--records`, and now checks the value. The old command still gives no figure, and another test demands that the site is told why. |
@@ -1647,7 +1647,7 @@ The same reader checked three earlier changes, all in 9b4ac5ce.
 
 | Test or checker | As strict as before? |
 |---|---|
-| `digits.rs` (signs under a decay) | **Looser, as the product is.** Six passing cases became one expected failure, under [an open bug](bug-blur-leaves-traces.md). The decays of 0.1 and 10 and the sums of four signs are no longer played, and should return with a fix. The cases that must not count as few-valued are kept, with one more. |
+| `digits.rs` (signs under a decay) | **Looser, as the product is.** Six passing cases became one expected failure, under [an open bug](bugs/blur-leaves-traces.md). The decays of 0.1 and 10 and the sums of four signs are no longer played, and should return with a fix. The cases that must not count as few-valued are kept, with one more. |
 | dst `waivers.rs` | Stricter. The root signs unchecked for a repeated step only in a study that has gone back. |
 | `test_archive.py` | Stricter. The old case is unchanged, and the new one has `..` in the archive's path. |
 
@@ -1658,7 +1658,7 @@ A second reader, who wrote none of them, read the changes to existing tests, che
 | Test or checker | As strict as before? |
 |---|---|
 | `audit verify` and `weights.rs` in testing/checker (`cap_restored`) | **Were looser than the new rule needs,** since they let any study return to no cap. That was mended, which the reader checked too. They remain **looser, rightly,** in that a cap may return to that of the first model or of a copied version. No doctored log shows that either refuses a return. |
-| dst `founding.rs` (new, and then changed) | **Looser.** Seeds 78, 107, 110 and 353 stalled although all founders ran, and the script now has an operator vouch for a disk after 30 s. None of them is among the twenty that CI plays. The cause is the open bug `power-loss-with-one-gone`, but neither its entry nor an expected failure has this case, and the test does not limit how many seeds need the operator. **Since undone:** the operator no longer helps, and [the stall is fixed](bug-founder-without-a-log.md). |
+| dst `founding.rs` (new, and then changed) | **Looser.** Seeds 78, 107, 110 and 353 stalled although all founders ran, and the script now has an operator vouch for a disk after 30 s. None of them is among the twenty that CI plays. The cause is the open bug `power-loss-with-one-gone`, but neither its entry nor an expected failure has this case, and the test does not limit how many seeds need the operator. **Since undone:** the operator no longer helps, and [the stall is fixed](bugs/founder-without-a-log.md). |
 | `a_spoiler_that_pleads_a_reboot_or_keeps_silent_is_suspended` | **Looser, as the product is.** The limit for a cheat that pleads a reboot rose from one lost round to two, which is what N20 promises. The old limit contradicted the test of an honest reboot, which looks the same. The silent case is unchanged. |
 | Three tests of debts in `wraps.rs` | Yes, with a changed workload. Each has a first wrap that uses up the pardon, and then its old case. The limit of 4 s stays. |
 | `audit verify` (inquests) | **Looser, as the product is.** From format 9 on, it accepts one pardon for each site, and in a study without noise it accepts a suspect's invitation after a pause. New tests pin both limits, but none shows that a study with noise is refused after the pause. |
@@ -1699,9 +1699,9 @@ These were replaced with the last fixes of the Python package.
 
 | Test | The change |
 |---|---|
-| `test_a_matrix_that_is_not_symmetric_is_no_hessian` | It has the same two matrices, but runs on real nodes and expects the refusal from `result`. A site's own check [refused honest matrices](bug-finite-differences.md). The accepted matrix must now also give the right fit. |
-| `test_each_round_of_a_flare_script_has_a_new_process…` | It demanded a fourth start after three rounds, [which was the bug](bug-flare-starts-once-more.md). It now demands exactly three, and that the first loads before it asks. |
-| `equal_tensors_need_an_answer_on_their_tie…` | It demanded that one of two equal tensors can be frozen without a question, [which was the bug](bug-split-tie-without-a-note.md). That now takes `tied = {}`, and freezing both still takes nothing. |
+| `test_a_matrix_that_is_not_symmetric_is_no_hessian` | It has the same two matrices, but runs on real nodes and expects the refusal from `result`. A site's own check [refused honest matrices](bugs/finite-differences.md). The accepted matrix must now also give the right fit. |
+| `test_each_round_of_a_flare_script_has_a_new_process…` | It demanded a fourth start after three rounds, [which was the bug](bugs/flare-starts-once-more.md). It now demands exactly three, and that the first loads before it asks. |
+| `equal_tensors_need_an_answer_on_their_tie…` | It demanded that one of two equal tensors can be frozen without a question, [which was the bug](bugs/split-tie-without-a-note.md). That now takes `tied = {}`, and freezing both still takes nothing. |
 
 ## Founding, inodes and forced starts
 
@@ -1710,7 +1710,7 @@ These were replaced with the last fixes of the Python package.
 | dst `founding.rs` | Stricter. Its operator no longer vouches for a disk. |
 | `test_a_node_runs_after_something_else_has_taken_its_last_inode` | Yes. It is no longer expected to fail. |
 | `the_leader_does_not_take_an_aggregators_word_for_what_was_dealt` | Yes. Its steps moved into a shared function. |
-| `audit verify` | **Looser.** In format 9 it accepts the rule for deleting that is in force a second time, since [a forced start suspends it](bug-forced-start-revives-a-rule.md) without a line. An older rule is still refused. |
+| `audit verify` | **Looser.** In format 9 it accepts the rule for deleting that is in force a second time, since [a forced start suspends it](bugs/forced-start-revives-a-rule.md) without a line. An older rule is still refused. |
 
 ## Before release 0.5.0
 
@@ -1718,13 +1718,13 @@ A second reader, who wrote none of them, read the changes to existing tests, che
 
 | Test or checker | As strict as before? |
 |---|---|
-| `test_a_study_starts_from_the_last_version_of_one_that_was_stopped_in_mid_round` | **Looser, since a fix was partly undone.** Its quorums of 4 among 6 and 7 sites became 5, because freeing the model there [leaked](bug-unaware-sites-free-a-model.md). The known issues list the refusal. The case of 4 among 6 is now an expected failure, and that of 4 among 7 has no test. |
+| `test_a_study_starts_from_the_last_version_of_one_that_was_stopped_in_mid_round` | **Looser, since a fix was partly undone.** Its quorums of 4 among 6 and 7 sites became 5, because freeing the model there [leaked](bugs/unaware-sites-free-a-model.md). The known issues list the refusal. The case of 4 among 6 is now an expected failure, and that of 4 among 7 has no test. |
 | `audit verify` and `weights.rs` in testing/checker (the cap) | **Looser, as the product is.** After a sum of zeros, the cap may return to what it was before it fell. Both take the log's word that the sum was zero, and no doctored log tests that condition. |
 | `audit verify` (rules for deleting) | **Looser, as the product is.** In format 9 it accepts the rule in force a second time. It does so even without a forced start, since that leaves no line. An older or unsigned rule is still refused. |
 | `audit verify` (retries) | Yes. It leaves out only the gate's new check. |
 | ledger `histories/ranking.rs` | **Looser about the patience, as the rule is,** since a new best figure of the same sites renews it. It also follows two fixes of the ranking. It copies the product's conditions, so it cannot find an error in the rule, but each has a test with fixed figures. |
 | ledger `histories/promises.rs` | Yes. It demands that former best versions are kept in more cases. |
-| Two tests of sites that are cut short, in `other_training.rs` | Stricter, with a changed workload. Among three sites they demanded that a waiver for one opens the sum, [which was the leak](bug-waiver-uncovers-two-others.md). It must now stay closed until all are named. The larger cases are the same. |
+| Two tests of sites that are cut short, in `other_training.rs` | Stricter, with a changed workload. Among three sites they demanded that a waiver for one opens the sum, [which was the leak](bugs/waiver-uncovers-two-others.md). It must now stay closed until all are named. The larger cases are the same. |
 | `test_no_waiver_lets_a_census_differ…` | Stricter, and no longer an expected failure. It keeps its old case, checks the reason for the refusal, and has two more orders. |
 | `nor_does_one_in_which_waived_sites_repeat…`; `test_a_node_runs_after_something_else_has_taken_its_last_inode` | Stricter. They have the same cases, and are no longer expected to fail. |
 | `test_a_matrix_that_is_not_symmetric_is_no_hessian` | Yes. The same matrix is refused, though only when the result is read. The other must now also give the right fit. |
@@ -1736,10 +1736,10 @@ A second reader, who wrote none of them, read the changes to existing tests, che
 
 No promise in `docs/promises.md` was weakened. The exception for wrong clocks is narrower, and now stands below its table.
 
-Every new test asserts something. `test_a_study_outlasts_something_that_keeps_taking_every_disks_inodes` may fail now and then, since it takes freed inodes ten times a second, and [a program that wins that race can still stop a node](bug-inodes-used-up.md).
+Every new test asserts something. `test_a_study_outlasts_something_that_keeps_taking_every_disks_inodes` may fail now and then, since it takes freed inodes ten times a second, and [a program that wins that race can still stop a node](bugs/inodes-used-up.md).
 
 Two later changes had no second reader, and both followed a failure.
-**The operated storm now lets seed 2,000,000,004 fail.** That seed is [a strict expected failure](bug-rare-stalls-of-replicas.md), which accepts only a stall.
+**The operated storm now lets seed 2,000,000,004 fail.** That seed is [a strict expected failure](bugs/rare-stalls-of-replicas.md), which accepts only a stall.
 A new test that the script `revoked-in-a-batch` reaches its path in all four seeds was withdrawn, since only one did. All four kept every promise, and the planted bug's test remains.
 
 ## Founding by an operator
@@ -1881,7 +1881,7 @@ The attack in `test_subtracted_figures.py` now weighs the losses as the study do
 | Tests | Change | What replaces them |
 |---|---|---|
 | `test_sites_whose_samples_change_after_each_task_are_counted_with_the_new_weights` | It accepts `changing_sites`, since only teams of one follow their samples | Its checks are unchanged. A new test plays the same trainer in a team, and demands the first weights. |
-| The expected failure of [the contested tensor](bug-contested-tensor.md) | It counts a withdrawal as `idle` too | The bug is still there. In a team the site's cause is `idle`, and it is `few_values` again if the model has a second tensor. |
+| The expected failure of [the contested tensor](bugs/contested-tensor.md) | It counts a withdrawal as `idle` too | The bug is still there. In a team the site's cause is `idle`, and it is `few_values` again if the model has a second tensor. |
 | `test_an_agent_refuses_an_approved_study_that_a_later_policy_forbids_and_sends_nothing` | It runs with teams and without | Without, its checks are unchanged. With teams the site must have no round at all, since it gets no team. |
 | `test_sites_that_submit_the_same_values_get_them_back_exactly_even_under_a_lowered_cap` | The root signs `max_samples = 7`, since the cap no longer moves | Its checks are unchanged, and its name ends in `with_capped_weights`. |
 | `test_cluster.py` | Its studies with a site to spare, and the one that draws three sites of four, accept `changing_sites` | Their checks are unchanged. |
@@ -1922,7 +1922,7 @@ Of the tests that were deleted with their mechanism, it read mostly the names. I
 
 ## A seed that no longer stalls
 
-Seed 2,000,000,004 now keeps every promise, so `five_replicas_on_slow_links_go_on_after_a_storm` is no longer an expected failure, and the operated storm excuses no seed. Both are stricter. [The bug](bug-rare-stalls-of-replicas.md) stays open, with its expected failure among the replica's tests. **No simulated run shows it any more,** and this seed now grows its cluster only to four replicas.
+Seed 2,000,000,004 now keeps every promise, so `five_replicas_on_slow_links_go_on_after_a_storm` is no longer an expected failure, and the operated storm excuses no seed. Both are stricter. [The bug](bugs/rare-stalls-of-replicas.md) stays open, with its expected failure among the replica's tests. **No simulated run shows it any more,** and this seed now grows its cluster only to four replicas.
 
 ## A suspended rule and a giant
 
@@ -1963,11 +1963,11 @@ It read only the names in the ledger's `choosing.rs`, `test_votes.py` and `test_
 
 | Tests | Change | Why it is as strict |
 |---|---|---|
-| `a_study_that_needs_all_its_sites_forms_its_one_team_again_by_itself…` | Reversed, since [that was the leak](bug-restore-forgets-weights.md) | Its successor demands the wait, and after the revision still that the team waits for each site. |
+| `a_study_that_needs_all_its_sites_forms_its_one_team_again_by_itself…` | Reversed, since [that was the leak](bugs/restore-forgets-weights.md) | Its successor demands the wait, and after the revision still that the team waits for each site. |
 | `test_no_round_number_is_used_twice…`, `test_a_study_that_was_started_after_the_backup…` and `test_agents_that_run_through_a_restore…` | The root also signs the revision that [a restore from before the teams](lost-teams.md) now needs | Their faults and checks are unchanged. |
 | The solver's histories | Samples change in every study, and half of the uploads are parked | Both change the draws, so a seed is another history now. Seeds 2279, 8747 and 8894 were first played with the old draws, and passed with the fix alone. |
 | The solver's record of a site's first team | It leaves out a mate that an earlier sum has counted and a revision has exposed | In seed 2648 a revision added two exposed sites to a whole team that had no sum yet, and a continuing study repeated that team. The three stayed inseparable, but were reported. Each site must still hide among three. |
-| The solver's verdict | **It excuses a site that only a lost study counted, if a revision has exposed its mate** | It is looser, and that is [an open bug](bug-teams-of-another-study.md). |
+| The solver's verdict | **It excuses a site that only a lost study counted, if a revision has exposed its mate** | It is looser, and that is [an open bug](bugs/teams-of-another-study.md). |
 | `liveness.rs` and its `mixed` search | Each has a twin with teams | The old seeds and draws are unchanged. The twins demand a version whenever the wholly healthy teams are a quorum. |
 | The migration's `the_opened_sum_of_an_aborted_round_stays_on_record` | Restored | It demands the sum's exact sites, none for the study without one, and again the wait for `c` although `d` is online. |
 
@@ -2115,7 +2115,7 @@ The count of revisions and the planted bug `no-resend` already have a second rea
 
 | Test | Change | Why |
 |---|---|---|
-| `a_site_that_spoils_one_sum_of_narrow_words_is_convicted_or_suspended` | **Weaker.** It is now the expected failure `a_spoiler_of_narrow_words_alone_is_convicted_or_suspended`, which still demands one lost round and a clean model. | Such a cheat is [no longer named](bug-spoiler-unnamed.md). |
+| `a_site_that_spoils_one_sum_of_narrow_words_is_convicted_or_suspended` | **Weaker.** It is now the expected failure `a_spoiler_of_narrow_words_alone_is_convicted_or_suspended`, which still demands one lost round and a clean model. | Such a cheat is [no longer named](bugs/spoiler-unnamed.md). |
 | `garbage_in_narrow_words_costs_one_round_…`, the three tests of spoilers in `inquest/wraps.rs`, and the larger model of `one_corrupted_word_in_the_first_round_…` | **Weaker by one round.** `a_spoiler_is_convicted_or_suspended_after_two_lost_rounds_whatever_it_pleads` demands exactly two, and exactly who is named, for four defences. The larger model also counts its attempt with samples. | The inquest follows the wide attempt. |
 | `an_aggregator_whose_sum_is_false_is_named_and_no_site_is_asked` | **Weaker by one round.** The bit flips in every attempt at the version. | The same |
 | The other tests in `inquest/wraps.rs`, the expected failure `reboot-before-a-wrap`, and `test_reboot_before_a_wrap.py` | `inquest/narrow_words.rs` and `test_reboot_before_a_misfit.py` demand no inquest, no suspension and no further training. | Stricter. Pardons and lighter debts are gone. |
@@ -2183,7 +2183,7 @@ These rules of `bench/promises` changed with the new encoding. [A second reader]
 | Test | Change | Why |
 |---|---|---|
 | `a_study_pauses_before_it_fills_the_disks` | Stricter. A pause must last 4 s, at one version. | Once, under load, the test saw a wait for room, and its next `status` showed the study between rounds with room for one version. We infer that the last round's files had just been deleted. |
-| The simulated root | **Weaker.** It signs the runbook's revision once a study has waited 60 s for a fixed bound, but only in an operated plan whose updates drift. | Seed 2000000027 goes back to a model whose bound is fixed, and so meets [a known wait](bug-grown-updates-wait.md). The second reader asked for that condition. |
+| The simulated root | **Weaker.** It signs the runbook's revision once a study has waited 60 s for a fixed bound, but only in an operated plan whose updates drift. | Seed 2000000027 goes back to a model whose bound is fixed, and so meets [a known wait](bugs/grown-updates-wait.md). The second reader asked for that condition. |
 
 ## A second reading of turned pieces and ring rows
 
@@ -2193,7 +2193,7 @@ A language model that wrote none of these changes read the changed tests from "T
 
 | Test | What was lost | Now |
 |---|---|---|
-| The extreme steps in `tiny_steps.rs` and `model` | They expected a name in the log in place of an accurate step. The design had not chosen that. | It is [an open bug](bug-unresolved-steps.md), with the old case as its expected failure. |
+| The extreme steps in `tiny_steps.rs` and `model` | They expected a name in the log in place of an accurate step. The design had not chosen that. | It is [an open bug](bugs/unresolved-steps.md), with the old case as its expected failure. |
 | `a_false_mark_on_a_large_idle_tensor_…` | It allowed 320 bits, where the manual admits 192. | Restored |
 | `a_site_cannot_cancel_the_marks_…` | It no longer forged anything in a large tensor. | It forges the samples too. |
 | `no_plan_draws_a_second_sample_of_the_format_noise` | Its only case with pieces needed a cosine of 0.99, and not 0.999. | Restored |
@@ -2231,5 +2231,5 @@ A language model that wrote none of these changes read the changed tests from "T
 
 ### The promises
 
-Beyond the design, the manual now admits two more things about large tensors. Their turned values are rounded once more to the model's format, which is of the size of the format noise, and we accept that. [A cancelled momentum](bug-cancelled-momentum.md) misses the precision after about half the fall that it took before, and stays an open bug and no exception.
+Beyond the design, the manual now admits two more things about large tensors. Their turned values are rounded once more to the model's format, which is of the size of the format noise, and we accept that. [A cancelled momentum](bugs/cancelled-momentum.md) misses the precision after about half the fall that it took before, and stays an open bug and no exception.
 [The threat model](../docs/threat-model.md#what-is-seen-beside-the-sum) also gained a leak: with ring rows, a failed check shows that some site's part of a piece was far larger than the sum. It names no site. **It has no test, and is not among the known issues.**

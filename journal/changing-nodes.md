@@ -32,7 +32,7 @@ Learners now pass the gate and have lives too: a disk that says "learner" may be
 
 This assumes that in each set of voters that a surviving disk names, only a minority has lost data. Removed nodes that are wiped and started again break that, so their kits must be destroyed.
 So does a rolled-back disk from the time when its node was the only voter, so a single replica cannot be joined.
-Growth from four to five broke it too, since five may lose two disks, [and a seed found that](bugs.md#two-old-disks-brought-the-cluster-of-four-back). The gate now allows for two lost disks among four voters.
+Growth from four to five broke it too, since five may lose two disks, [and a seed found that](bugs/first-bugs.md#two-old-disks-brought-the-cluster-of-four-back). The gate now allows for two lost disks among four voters.
 
 ## Addresses
 

@@ -34,7 +34,7 @@ The first version failed 10 of 20 simulated seeds, although every test on real p
 
 ## Patience
 
-A target only pauses a study, because [any site can falsify a figure](bug-false-metrics.md). Patience ends it, since that is its purpose, so the root must sign it and `approve` names the risk.
+A target only pauses a study, because [any site can falsify a figure](bugs/false-metrics.md). Patience ends it, since that is its purpose, so the root must sign it and `approve` names the risk.
 An amendment starts the study again with fresh patience. Otherwise one false record would end it again and again. A round without the figure does not count, because the AUROC is often withheld in the first versions.
 
 The ledger keeps each version that was the best in its time. Going back can then drop a best that may be poisoned, and name the one before it.

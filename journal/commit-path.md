@@ -23,7 +23,7 @@ We kept it, since a stage's messages are now gathered before they are proposed, 
 
 **One sync for each write failed.** The log has two files, which are synced one after the other. We built a store that syncs only one, writes the other, and begins the next write with that other. Only one file ever had unsynced writes, and the log's syncs were halved.
 But `a_wrong_bit_in_the_last_record_after_a_power_cut_is_not_taken_for_a_torn_write` failed, and rightly. After a single sync, a crash may have kept any subset of its pages. So a confirmed record that is damaged later looks exactly like one that was torn and never confirmed.
-We had guessed that the recovery gate covers this, since it takes every disk for old after a power cut. It does, except under `--trust-disk`, where [the node would drop a confirmed entry without a word](bug-power-cut-hides-damage.md). Syncing both files at once has the same flaw.
+We had guessed that the recovery gate covers this, since it takes every disk for old after a power cut. It does, except under `--trust-disk`, where [the node would drop a confirmed entry without a word](bugs/power-cut-hides-damage.md). Syncing both files at once has the same flaw.
 Telling the two apart needs a write that is ordered after the record, so two syncs stay. The code is in the commit "replica: sync one of the log's two files for each write", and the next commit takes it out.
 
 **Sockets.** Both ends already switch Nagle's algorithm off, and connections stay open from one small round to the next. Linux restarts a connection slowly after it has been idle, unless it uses BBR. No socket option prevents that, so the operator's manual and `compose.yaml` set `net.ipv4.tcp_slow_start_after_idle` to 0. We have not measured that.

@@ -1,6 +1,6 @@
 # Scaling an update that the time box cut short
 
-**We built it, and did not keep it.** It hides one cut, and not two running, and the imaging example learned less with it. [The leak stays listed](bug-one-site-trains-otherwise.md).
+**We built it, and did not keep it.** It hides one cut, and not two running, and the imaging example learned less with it. [The leak stays listed](bugs/one-site-trains-otherwise.md).
 
 ## The problem
 
@@ -34,7 +34,7 @@ Then we let the updates shrink along a cosine, with five sites and four seeds:
 | The last three versions | 0.8289 | 0.8293 | 0.8267 | 8 |
 | Any version | 0.8286 | 0.8291 | **0.8211** | **442** |
 
-A stale length makes the site dwarf the others, which harms the model and [shows the site anyway](bug-large-update-shows.md). So we took only the version before. That covered 69% of the cuts when busy, 46% in the tail, and 3% of those of a site that slows for good.
+A stale length makes the site dwarf the others, which harms the model and [shows the site anyway](bugs/large-update-shows.md). So we took only the version before. That covered 69% of the cuts when busy, 46% in the tail, and 3% of those of a site that slows for good.
 
 The imaging example tunes a ViT-B with AdamW at four sites for five rounds. We ran it with bfloat16 arithmetic and three seeds:
 

@@ -38,7 +38,7 @@ Each link leads to the conditions and the single runs in the journal.
 | [Four sites and 1.3B parameters](billion.md) in bfloat16, with the leader killed in mid-upload and the nodes' uploads on a `tmpfs` | Two checked versions, with up to 1.1 GB of memory and 31 GB of files on a node. **Round 1 stalled until we gave the nodes more room** | It finishes, within 1.5 GB | `dd7543cf` |
 
 The last column names the commit that we measured or, where that was not noted, the commit that wrote the figure down. All but the last are older than release 0.3.0.
-**The figures for twelve nodes no longer hold,** here and below. Nine of those nodes were aggregators, which [take no uploads since release 0.3.0](bug-spoiled-sum.md).
+**The figures for twelve nodes no longer hold,** here and below. Nine of those nodes were aggregators, which [take no uploads since release 0.3.0](bugs/spoiled-sum.md).
 The following runs are older than the present encoding and closing rule, and we have not repeated them:
 
 - [Twelve nodes](fleet-runs.md#headroom-and-real-speed) saved a version from 3,000 sites in about 100 s, and one of 200M parameters in 200 s.

@@ -104,9 +104,9 @@ The system's changes since `a74787e` were also read, and no wrong answer, loss o
 ## The check before
 
 At `f80a0dc`, by another outsider: six scenarios and 12 random runs on one machine, and fleets of three and five replicas for 200 versions each. No run broke one of the five basic promises.
-Its review found [two bugs](bugs.md), both fixed: `study restore` could drop a set from the retry rule, and a batch came back from disk unchecked. It also made the checker excuse a lying site only in that lie's rounds.
+Its review found [two bugs](bugs/first-bugs.md), both fixed: `study restore` could drop a set from the retry rule, and a batch came back from disk unchecked. It also made the checker excuse a lying site only in that lie's rounds.
 
 ### A stall after an inquest
 
 That check's `wardround-dst --seeds 0..100000` failed on 46 seeds, all on progress and none on safety. An honest outlier opened an inquest, a counted site had lost its state and could never answer, and the quorum needed it.
-It was mended with the test unchanged: see [the bug](bugs.md#a-wiped-site-that-owed-an-inquest-could-stall-a-small-study) and [the run that followed](deterministic-simulation.md).
+It was mended with the test unchanged: see [the bug](bugs/first-bugs.md#a-wiped-site-that-owed-an-inquest-could-stall-a-small-study) and [the run that followed](deterministic-simulation.md).

@@ -20,9 +20,9 @@ A stall is `stalled_s` after a fault of the leader alone, in a cluster that was 
 | `c2bc5b1` | 1,000 | 0 | 1.1, **3.6 s** | 1.1, 1.9 s | 1.1, 2.3 s | 0 |
 
 **In the last row, 3 of 125 deaths missed the target,** at 3.1, 3.3 and 3.6 s: seeds 30005 (five replicas, version 17), 30004 (three, 11) and 30038 (five, 5). Each time the leader was restarted
-within 0.6 s. [The cause](bugs.md#a-leader-that-restarted-at-once-stalled-a-round-for-over-3-s) has since been mended. That row is seeds 30000 to 30039, two at a time on 4 cores.
+within 0.6 s. [The cause](bugs/first-bugs.md#a-leader-that-restarted-at-once-stalled-a-round-for-over-3-s) has since been mended. That row is seeds 30000 to 30039, two at a time on 4 cores.
 
-Six runs of the second row had 9M parameters, so that every node stripped masks. [The bugs](bugs.md) that these found are fixed, the race behind the one resend too.
+Six runs of the second row had 9M parameters, so that every node stripped masks. [The bugs](bugs/first-bugs.md) that these found are fixed, the race behind the one resend too.
 Three runs missed one site event each, and said so in `not_run`. One cause is fixed; a `delay_upload` whose sites never begin to upload is still missed.
 
 `failover.toml` (400 sites on 8 cores) passed 15 runs of 15. The leader's death with 250 updates in stalled the round for 0.9 to 1.2 s, with no accepted upload resent. Its pause while unmasking
@@ -72,7 +72,7 @@ for a quarter of a second each. No node took more than 1.53 GB.
 | An aggregator of twelve | 0.3 s | **39.1 s, with an aborted round** |
 
 That round was lost before the kill. One site's request with its keys took 5.1 s, though the same node answered its polls promptly, so the cohort formed without it.
-`flat_out` has no site to spare, and 269 uploads were one too few. [The list of bugs](bugs.md#one-request-for-keys-took-5-s) has a later look at that delay.
+`flat_out` has no site to spare, and 269 uploads were one too few. [The list of bugs](bugs/first-bugs.md#one-request-for-keys-took-5-s) has a later look at that delay.
 
 ## Twenty studies
 

@@ -69,5 +69,5 @@ million were taken, and no failure. Values were then written as JSON; they are n
   the machine, so we cannot say how much of that is the nodes'. A flood of that kind is a job for the network in front.
 - **A stalled download of the newest version** holds that version, once for all its readers, until the write times out after 75 s without progress.
 
-Since then, [strangers and former members have a far slower pace](bug-stranger-flood.md), and [handshakes have a bound](node-bounds.md#handshakes). A lying node could also make a site fetch 4 GiB, until the model's size went into the charter. Remembering the
+Since then, [strangers and former members have a far slower pace](bugs/stranger-flood.md), and [handshakes have a bound](node-bounds.md#handshakes). A lying node could also make a site fetch 4 GiB, until the model's size went into the charter. Remembering the
 first size seen would have needed no new format, but would leave each site's first download open to the lie.

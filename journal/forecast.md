@@ -46,7 +46,7 @@ Each row changes one thing, on the first set. The base here allowed a swing of 2
 
 Headrooms of 16 would repeat the fewest rounds, but miss the 23 bits by one. They are the better choice if uploads turn out to be a small part of real rounds.
 
-[Later we added](bug-needless-repeats.md) allowances for absent sites, and finer units after some wraps. The replays above were not run again with those.
+[Later we added](bugs/needless-repeats.md) allowances for absent sites, and finer units after some wraps. The replays above were not run again with those.
 
 ## Where we left the design
 
@@ -61,14 +61,14 @@ Headrooms of 16 would repeat the fewest rounds, but miss the 23 bits by one. The
 ## What we got wrong
 
 - We planned the unit from the last norm alone. The verdict takes the whole tolerated error off the norm that it sees, so at coarse precisions the real headroom was below ten, and a tenfold fall was repeated.
-- We expected no honest study to wait. The property test found one that did. A sum that clipped an outlier was too coarse, and in the retry the fixed bound clipped unfairly. That is [a known bug](bug-fixed-bounds-wait.md),
+- We expected no honest study to wait. The property test found one that did. A sum that clipped an outlier was too coarse, and in the retry the fixed bound clipped unfairly. That is [a known bug](bugs/fixed-bounds-wait.md),
   but every misfit after an opening is now a way into it. The test's root ends such waits, and the test counts them. A run of 32,000 more versions, with jumps of up to 100,000 times, had one.
 - We removed twelve safeguards in turn, and two removals failed no test. Both fill the last digits under a fine unit. The test looked for gaps at powers of two, and our units are not such. It now has a companion that looks at the noise's own grid.
 
 ## What remains
 
 - **A hostile site that waits for the level to fall can have one version in 17 repeated.** One that attacks whenever it can gets at most 8 wraps or 18 coarse sums in 200 versions in the tests, but keeps the words wide.
-- **The floor is costly for a tensor with a weight of zero.** In float32 it takes about four further digits of 64 bits each. A version's second coarse sum sends every tensor there that is not [spared](bug-repeats-on-purpose.md#with-false-move-marks).
+- **The floor is costly for a tensor with a weight of zero.** In float32 it takes about four further digits of 64 bits each. A version's second coarse sum sends every tensor there that is not [spared](bugs/repeats-on-purpose.md#with-false-move-marks).
 - **Sites that all submit the same weights do not always get them back bit for bit.** Of 1,000 weights, 14 were off in float32, by at most 7e-9, and 247 in float64, by at most 2e-16. The difference from the old weights is rounded,
   and so is the weighting, and the format noise is up to half a step. Exact agreement probably needs a step of its own in the protocol.
 - Named sums have no noise, since whole numbers must be exact. If one site's value is far smaller than the others' and all are float32 numbers, the sum's last digits are that site's.

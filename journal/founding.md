@@ -1,6 +1,6 @@
 # Only an operator founds a cluster
 
-**The problem.** Three nodes with empty folders founded a cluster. They look the same at a first start and when no volume is mounted. Milestones in the kits told the two apart, unless the kits were copied afresh at each start, as container secrets are. On 0.5.0 such nodes served a second cluster without the enrolled sites ([the bug](bug-milestones-miss-cases.md)).
+**The problem.** Three nodes with empty folders founded a cluster. They look the same at a first start and when no volume is mounted. Milestones in the kits told the two apart, unless the kits were copied afresh at each start, as container secrets are. On 0.5.0 such nodes served a second cluster without the enrolled sites ([the bug](bugs/milestones-miss-cases.md)).
 
 | Option | Why not, or why |
 |---|---|

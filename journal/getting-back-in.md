@@ -7,7 +7,7 @@ A round with sites to spare goes on without one that has restarted, and so witho
 ## The options
 
 - **A new attempt.** The round is aborted, and all sites deal again and [send the updates that they have](sending-again.md). It needs no new cryptography, but every upload that has begun is sent again.
-- **A fresh self seed.** The site keeps its mask key, and deals new seeds to the same committee. The seal names one of its two dealings, and the holders keep the other back. Nobody else does anything. [An experiment on real masks](bug-reboot-costs-the-round.md) showed that this hides the difference of its two uploads.
+- **A fresh self seed.** The site keeps its mask key, and deals new seeds to the same committee. The seal names one of its two dealings, and the holders keep the other back. Nobody else does anything. [An experiment on real masks](bugs/reboot-costs-the-round.md) showed that this hides the difference of its two uploads.
 
 We built the first. For the second we have only [a model](../bench/getting_back_in.py), which plays 2,000 rounds of each load. In each, one site restarts at a random time before its upload has ended, and is away for 30 s. Sites are drawn by their records, uploads take 23 bits a value, and trainers stop at the deadline.
 The model's one measured input is a new attempt's set-up, which took 0.27 s for 30 simulated sites on real nodes. We gave the lone deal a tenth of that. A set-up of 5 s changes no share by more than a point, and no time by more than a second. Links and training times are assumed.

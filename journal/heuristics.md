@@ -65,7 +65,7 @@ With all three rules gone, 300 seeds passed on the real node, and so did the inq
 | Stop the deadlines in an outage | 400 | +0.01 ± 0.01 | +0.1 ± 0.1 | 0.00 ± 0.01 | In five tests a round is given up although no new one could start. |
 | Before the seal, an outage needs half of all sites | 354 | -0.01 ± 0.01 | 0.0 | +0.01 | A test waits longer, as [a scenario once did](giving-up.md). |
 | Wait for a silent node that has stored a sealed batch | 0 | | | | In a test the sealed round is given up too soon. |
-| End the wait for keys after 0.3 s of silence | 395 | -0.07 ± 0.06 | +0.2 ± 0.7 | +0.06 ± 0.06 | In a test a node's freeze is paid for twice, which was [a real bug](bugs.md). |
+| End the wait for keys after 0.3 s of silence | 395 | -0.07 ± 0.06 | +0.2 ± 0.7 | +0.06 ± 0.06 | In a test a node's freeze is paid for twice, which was [a real bug](bugs/first-bugs.md). |
 
 ## Kept, although this experiment could not judge them
 

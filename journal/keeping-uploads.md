@@ -54,4 +54,4 @@ ever saved: `wardround sim --any 76` lost ten rounds running. So after a `batch_
 
 This fallback has since been deleted: every round now [stores its last batches before the seal](storing-before-the-seal.md).
 
-The decision itself was reversed in release 0.3.0. A restart of all nodes voided receipts, so [every batch is now written before them](bug-accepted-updates-lost.md).
+The decision itself was reversed in release 0.3.0. A restart of all nodes voided receipts, so [every batch is now written before them](bugs/accepted-updates-lost.md).

@@ -18,6 +18,6 @@
 | Noise on running variances | Signing refuses, and gives the line to add | `test_batch_norm.py` |
 | A revocation that one kit lists | It lasts, and the refusal names `revoked.json` and the cure | `test_restored_revocations.py` |
 | A data folder with only its hidden files | It is refilled or restored | `test_disks.py`, where this test is new |
-| A power cut with one replica of three or five gone | [The cluster still waits](bug-power-loss-with-one-gone.md), and `status` names `--trust-disk`. No version is lost | `test_waiting.py` |
+| A power cut with one replica of three or five gone | [The cluster still waits](bugs/power-loss-with-one-gone.md), and `status` names `--trust-disk`. No version is lost | `test_waiting.py` |
 
 Two float16 cases first failed, while four cores also started 100 sites and ten clusters. In one the replicas kept no leader, and the other ran out of its 150 s. Both passed, unchanged, once the other clusters had ended.

@@ -1,6 +1,6 @@
 # Random worlds and long studies
 
-Most of this ran on one machine of 32 cores that was busy with other work, so times are high and uneven. [bugs.md](bugs.md) has what was found.
+Most of this ran on one machine of 32 cores that was busy with other work, so times are high and uneven. [bugs.md](bugs/first-bugs.md) has what was found.
 The first long runs led to [bounds on a node's memory and open files](node-bounds.md).
 
 ## The last sweeps of release 0.4.0
@@ -29,7 +29,7 @@ In a build without that limit, which we did not keep, the site began to send aft
 No check found a wrong model. We judge none of these nine to be a fault of the product, and did not play them again.
 
 - **180066, 180076 and 182219** stalled. They move every node's clock past the end of all memberships in every attempt, so the nodes [must abort](../testing/sim/README.md#worlds-that-cannot-end).
-- **182048** stalled. It multiplies a tensor by 20, and the sites [withdraw](bug-few-values.md).
+- **182048** stalled. It multiplies a tensor by 20, and the sites [withdraw](bugs/few-values.md).
 - **182012** waits for a waiver, because one of its two giants was convicted after their sum was opened. We tried all 988 sets that have a quorum, and each is lopsided or differs lopsidedly from that sum.
   The simulator's root did not sign. It knows only the weights in the audit log, which lacks two sites', and it takes a set with unknown weights to be safe.
 - **182200** lost a round to a flipped bit, rightly blamed the node, and finished. The flip was recorded by a clock that the world had moved by 13 hours, so the checker found no cause within the round.
@@ -116,12 +116,12 @@ These ran on one busy machine of 32 cores, with release builds. A failure was ru
 | `6183c050` | 9100000 to 9105999 | 6,000 | 9105206 |
 | `c613cdbf` | 9200000 to 9207999 | 8,000 | none |
 | `64f3fcc7` | 9300000 to 9329999 | 30,000 | 9303351 and 9320208 |
-| `9dd5e728` | 9500000 to 9529999 | 30,000 | [9528729](bug-sick-leader-holds-a-round.md) |
+| `9dd5e728` | 9500000 to 9529999 | 30,000 | [9528729](bugs/sick-leader-holds-a-round.md) |
 | `e0ab68b8` | 9610000 to 9619999 | 10,000 | 9612042 |
-| `cde4e625`, the last change to the product | 9700000 to 9729999 | 30,000 | 9715698, [9728115](bug-overtaken-upload-gets-no-refusal.md) and 9728902 |
+| `cde4e625`, the last change to the product | 9700000 to 9729999 | 30,000 | 9715698, [9728115](bugs/overtaken-upload-gets-no-refusal.md) and 9728902 |
 
 None lost, miscounted or revealed anything. Seed 9528729 is a round that stood still, which is mended. In 9728115 one request got no verdict. The others are waits for an operator after a replica has lost its disk.
-In 9105206 and 9303351, [another replica had crashed](bug-crashes-beside-a-lost-disk.md), which is now mended. In 9320208 they had [lost power](bug-power-loss-with-one-gone.md), and the simulated operator vouched for only one of the two that waited.
+In 9105206 and 9303351, [another replica had crashed](bugs/crashes-beside-a-lost-disk.md), which is now mended. In 9320208 they had [lost power](bugs/power-loss-with-one-gone.md), and the simulated operator vouched for only one of the two that waited.
 In 9612042, 9715698 and 9728902, one replica of three lost its disk and at least one other lost power, just after a replica had been replaced. That is the same open bug. A replica then also waits for a removed node, or for a peer that has not heard of it.
 The simulated operator does not vouch for such a replica, so the wait counts as a stall. We did not play the runbook's steps in those three seeds.
 
@@ -133,23 +133,23 @@ The simulated operator does not vouch for such a replica, so the wait counts as 
 
 None of them saved a wrong model. Ten of the eleven stalled, and all are of [kinds that cannot end or be played](../testing/sim/README.md#worlds-that-cannot-end).
 
-- **130116, 130183, 130275, 130281, 130291 and 130295** have giants beside too few other sites, so [their sums stay closed](bug-one-site-sum.md). Release 0.2.0 would have opened them.
-- **130112 and 130192** multiply a tensor by 20, which takes most of its values to `max_abs_update`. The sites then [withdraw](bug-few-values.md), since that leaves few distinct values.
+- **130116, 130183, 130275, 130281, 130291 and 130295** have giants beside too few other sites, so [their sums stay closed](bugs/one-site-sum.md). Release 0.2.0 would have opened them.
+- **130112 and 130192** multiply a tensor by 20, which takes most of its values to `max_abs_update`. The sites then [withdraw](bugs/few-values.md), since that leaves few distinct values.
 - **130208** moves the clock of its only replica past the end of all memberships in every attempt.
 - **130166** has four sites and a quorum of three, and takes sites offline in every round.
 - **130054** saved every version, but one of its events was never played.
 
 At `9dd5e728`, 283 of the 300 worlds from 140000 to 140299 passed.
 
-- **140097 and 140122** saved a version with [a hidden boost](bug-hidden-boost.md), which is an open bug.
+- **140097 and 140122** saved a version with [a hidden boost](bugs/hidden-boost.md), which is an open bug.
 - **140184** stalled, with sites that withdrew as `few_values`.
-- **Fourteen stalled,** with rounds aborted as `one_site_outweighs`: 140009, 140014, 140040, 140047, 140053, 140058, 140108, 140136, 140150, 140179, 140181, 140195, 140275 and 140289. We played the first six at `597bb0ee` too, before [the last change to heavy sites](bug-heavy-site-sits-out.md), and they stalled in the same way.
+- **Fourteen stalled,** with rounds aborted as `one_site_outweighs`: 140009, 140014, 140040, 140047, 140053, 140058, 140108, 140136, 140150, 140179, 140181, 140195, 140275 and 140289. We played the first six at `597bb0ee` too, before [the last change to heavy sites](bugs/heavy-site-sits-out.md), and they stalled in the same way.
 
 At `cde4e625`, 284 of the 300 worlds from 150000 to 150299 passed.
 
-- **150065** saved two versions with [a hidden boost](bug-hidden-boost.md), which is an open bug.
+- **150065** saved two versions with [a hidden boost](bugs/hidden-boost.md), which is an open bug.
 - **Ten stalled on the refusals that protect a site's update.** Rounds were aborted as `one_site_outweighs` in 150142, 150150, 150153, 150237, 150244, 150261, 150266 and 150281, and as `too_few_moved` in 150096. In 150097, sites withdrew as `few_values`.
-- **150292** wipes 40% of the sites just before an inquest into garbage, and [the quorum needs them](bug-suspect-without-state.md). **150296** wipes as many in every attempt, which leaves no quorum.
+- **150292** wipes 40% of the sites just before an inquest into garbage, and [the quorum needs them](bugs/suspect-without-state.md). **150296** wipes as many in every attempt, which leaves no quorum.
 - **150209** holds back the upload of a site with 77% of the records. The round waited for it ten times as long as its quorum had taken, as [the rules say](../docs/scheduling.md), and the world's 150 s ran out first. It does so at `9dd5e728` too.
 - **150234** saved every version, but dated 13 audit lines wrongly. It has two replicas, and moves the leader's clock by 13 hours, so [no majority has the right time](../docs/operations.md#clocks).
 - **150208** saved its version, but one of its events was never played.
@@ -165,9 +165,9 @@ These ran on 8-core VMs. The seeds ran at the lowest priority beside four random
 
 | Commit | Seeds of `wardround-dst` | Ran | Failed | Exposed a site, as the rules allow |
 |---|---|---|---|---|
-| `5587f9c2`, before the release | the first 2,500 to 5,000 from each of 5000000, 5010000, 5030000, 5040000, 5050000 and 5060000 | 25,500 | [5060326](bugs.md#a-round-whose-shares-were-on-no-disk-went-on-for-the-abort-timeout) | 239 |
-| `7dc2ca0e`, the release | 6000000 to 6099999 | 100,000 | [6068168](bugs.md#two-old-disks-brought-the-cluster-of-four-back); [6007392 and 6072483](bugs.md#the-deterministic-simulation-forgot-to-restart-an-agent) | 1,070 |
-| `ca712ec3`, with those mended | the first 500 to 2,000 of each 4,000 from 7000000 to 7099999, until the time ran out | 42,750 | [7001195](bugs.md#an-offer-that-was-held-across-an-abort-got-no-verdict) | 463 |
+| `5587f9c2`, before the release | the first 2,500 to 5,000 from each of 5000000, 5010000, 5030000, 5040000, 5050000 and 5060000 | 25,500 | [5060326](bugs/first-bugs.md#a-round-whose-shares-were-on-no-disk-went-on-for-the-abort-timeout) | 239 |
+| `7dc2ca0e`, the release | 6000000 to 6099999 | 100,000 | [6068168](bugs/first-bugs.md#two-old-disks-brought-the-cluster-of-four-back); [6007392 and 6072483](bugs/first-bugs.md#the-deterministic-simulation-forgot-to-restart-an-agent) | 1,070 |
+| `ca712ec3`, with those mended | the first 500 to 2,000 of each 4,000 from 7000000 to 7099999, until the time ran out | 42,750 | [7001195](bugs/first-bugs.md#an-offer-that-was-held-across-an-abort-got-no-verdict) | 463 |
 | `ca712ec3`, on one 32-core machine | 7200000 to 7202999 | 3,000 | none | 25 |
 | `ca712ec3` with the change of `680d635c`, on that machine | 7300000 to 7301499 | 1,500 | none | 17 |
 
@@ -175,7 +175,7 @@ Each failure is mended. Five of these 172,750 seeds failed, so expect another 10
 
 | Commit | `wardround sim --any` | Passed | Did not pass |
 |---|---|---|---|
-| `5587f9c2` | 90000 to 90099 | 99 | [90075](bugs.md#the-simulators-operator-kept-an-expired-certificate), a mistake in the simulator, which is mended |
+| `5587f9c2` | 90000 to 90099 | 99 | [90075](bugs/first-bugs.md#the-simulators-operator-kept-an-expired-certificate), a mistake in the simulator, which is mended |
 | `7dc2ca0e` | 100000 to 100499 | 493 | The seven below |
 
 None of the seven saved a wrong model or broke another promise, and we left them as they are. Each is of [a kind that cannot end or be played](#random-worlds-that-cannot-pass).
@@ -217,7 +217,7 @@ Rarer forms are drawn only from seed 10,000 on, so the seeds below keep their wo
   answer that they cannot give. So we infer that the lost run drew a spot check in round 1, as one in a hundred does, before such sites were excused. Thirteen more runs passed.
 - **331** and **10111**: a [lone outlier](outliers.md) was clipped.
 - **1133** saved a step that seemed off by 2.5e-2. Honest values are at 80% of the limit, so in the uncalibrated first round a flipped top bit gives a value that an honest site could have sent.
-  The check [left the flip out](bugs.md#the-simulator-left-a-counted-sites-flipped-bit-out-of-the-true-mean).
+  The check [left the flip out](bugs/first-bugs.md#the-simulator-left-a-counted-sites-flipped-bit-out-of-the-true-mean).
 
 **Still failing.**
 
@@ -229,7 +229,7 @@ Rarer forms are drawn only from seed 10,000 on, so the seeds below keep their wo
 
 Of 25 worlds written by hand, two more cannot end as written: the same clipping, and a replica that restarts while another of three is gone for good. It cannot tell that its disk is not old, so it [waits](recovery-gate.md).
 One expected no save while three of five replicas were cut off together, but those are a majority.
-About 80 more found several of the faults in [bugs.md](bugs.md), and the [worlds that cannot end](../testing/sim/README.md#worlds-that-cannot-end).
+About 80 more found several of the faults in [bugs.md](bugs/first-bugs.md), and the [worlds that cannot end](../testing/sim/README.md#worlds-that-cannot-end).
 
 ## Random worlds that cannot pass
 
@@ -259,7 +259,7 @@ About 2% of the `--any` worlds from seed 10000 to 49999 also end with no violati
 | 2,401 to 3,000 | 0.079 | 0.188 | 100 | 125 | 0.61 | 43 | 23 | 3.6 |
 
 - **Memory levels off** at about 100 MB, and its peak was 107 MB. Restarts could hide a leak, so we also ran the same study without any event on a busy 32-core machine, and stopped it after 8,443 versions.
-  From version 850 to 7,200, each node's anonymous memory rose by 7 to 10 MB, to between 56 and 69 MB. That is under 2 kB a version, and [a later profile](bug-memory-grows.md) explains part of it. Open files kept within a band of eight.
+  From version 850 to 7,200, each node's anonymous memory rose by 7 to 10 MB, to between 56 and 69 MB. That is under 2 kB a version, and [a later profile](bugs/memory-grows.md) explains part of it. Open files kept within a band of eight.
 - **Open files are not flat: the largest node's rose by 27.** We sorted all three nodes' files by their other end every 15 s. Only the sites' connections grew, from 104 to 143, while the sites that call grew from 17 to 21.
   The scenario replaces five revoked sites, and the simulator keeps those calling, which a real agent does not. So each site holds six or seven throughout. A run at `37b43d4d` on the 32-core machine stayed between 112 and 116.
 - The nodes wrote 8.5 GB.

@@ -1,7 +1,7 @@
 # Teams that a study has lost sight of
 
 A site without a team is taken for a stranger, whose update is in no sum. That is false after a restore from an older backup, and when a site of an earlier study comes back without its team.
-The first rule for this had a flag, which one revision cleared, and an exception for a study of all its sites. Each leaked: the flag [beside a later newcomer](bug-newcomer-beside-exposed-sites.md), and the exception [once a weight changed](bug-restore-forgets-weights.md).
+The first rule for this had a flag, which one revision cleared, and an exception for a study of all its sites. Each leaked: the flag [beside a later newcomer](bugs/newcomer-beside-exposed-sites.md), and the exception [once a weight changed](bugs/restore-forgets-weights.md).
 
 ## The rule
 

@@ -76,7 +76,7 @@ In [`private_slow_model.py`](../examples/sepsis/private_slow_model.py) that pati
 Subnormal numbers made the processor 11 times slower. With those treated as zero, some inputs still made `torch.tanh` 9 times and `torch.exp` over 100 times slower, and a whole gradient 3 to 4 times.
 The fork for each patient that prevents this took 2 ms with NumPy, 17 ms with PyTorch, and 42 ms with 2 GB of records in memory.
 
-These are AUROCs of the sepsis study with 100 sites and the patient as the unit, on real nodes. Without poison it reached 0.822 to 0.824. [The journal](bug-poison-in-noise.md) has each run.
+These are AUROCs of the sepsis study with 100 sites and the patient as the unit, on real nodes. Without poison it reached 0.822 to 0.824. [The journal](bugs/poison-in-noise.md) has each run.
 
 | The poison is | 1 site | 15 sites |
 |---|---|---|

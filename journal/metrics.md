@@ -70,7 +70,7 @@ so a small study loses a metric that any one site leaves out. That is a real cos
 
 ## What is not done
 
-- A site that reported no records sent zeros, so that a test which half the hospitals never run could be pooled. That exposed the lone hospital that runs some test, and [has since been changed](bug-lone-metric.md).
+- A site that reported no records sent zeros, so that a test which half the hospitals never run could be pooled. That exposed the lone hospital that runs some test, and [has since been changed](bugs/lone-metric.md).
 - Studies with differential privacy refuse metrics. They could be noised with the update, but each would need a signed bound and a share of the clip.
 - The sepsis example's published figures still use its clinical scale. Pooled statistics are an option, and gained nothing: `demo.py --data FOLDER --sites 12` reached 0.836 with and without them, in one run of each.
   They also gave FiO2, a fraction, a variance of 152, so some records must be far out of range. A study of real records should clip its features before it reports them.

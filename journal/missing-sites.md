@@ -28,7 +28,7 @@ These are exact chances, with the default colluders. A test holds the formula ag
 | 3,000 | 69% | 128 | 69% |
 
 **What prevents it elsewhere.** Below 128 sites everybody is a holder already, and the threshold must be a majority. Such a study then mostly lacks a quorum for a new round too, so the round waits for its holders and is not lost.
-A round of 3,000 sites would need 464 holders, and so 223 MB of encrypted shares in every node's memory where it has 61 MB. We stop at 420,000 ciphertexts, which is about what `fanout.toml` has tested. [That limit was later raised](bug-too-few-holders.md).
+A round of 3,000 sites would need 464 holders, and so 223 MB of encrypted shares in every node's memory where it has 61 MB. We stop at 420,000 ciphertexts, which is about what `fanout.toml` has tested. [That limit was later raised](bugs/too-few-holders.md).
 
 **The cost.** At 300 sites the shares grow from 6.1 to 11.1 MB a round, and 124 holders must confirm and release where 72 did.
 
@@ -63,7 +63,7 @@ The reason for the limit was that a lower quorum takes effect only between round
 The promise check then found that this default broke B9: three of six sites vanished under a quorum of four, and the round did not abort. The day is now the default only where every invited site is required.
 With five required sites and a box of 2 s, one was offline for 150 s. The same round was saved 2 s after its return.
 
-**A site that restarts before its upload is on disk still costs the round,** though [by now not the training](sending-again.md). It [may not mask with secrets from its disk](bug-restored-masks.md), so it withdraws when it returns, and the next round starts at once. We considered three ways to let it rejoin, and built none:
+**A site that restarts before its upload is on disk still costs the round,** though [by now not the training](sending-again.md). It [may not mask with secrets from its disk](bugs/restored-masks.md), so it withdraws when it returns, and the next round starts at once. We considered three ways to let it rejoin, and built none:
 
 - All sites deal again and mask the updates that they still hold. One update then goes under two seals, which is the reuse that we forbid.
 - The site replaces its dealing before the cohort is formed. That is safe, but helps only if the cohort stays open during training, and then the first site to finish cannot upload.

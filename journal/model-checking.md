@@ -37,7 +37,7 @@ The runbook's list of waits was incomplete. It spoke only of restarts that come 
 2. A replica of five restarts twice. Only one peer hears of the first start, and the second draws a lower life without hearing that peer. Two others are then lost for good.
    When the replica learns of the higher life it must announce a new one, and too few are left to hear it. The checker found this one.
 
-Both waits are safe, and the runbook now lists them. `wardround status` does not name either, because it asks only which nodes have yet to start Raft. That was [mended later](bugs.md#a-wait-that-safety-did-not-need), and the second wait is gone.
+Both waits are safe, and the runbook now lists them. `wardround status` does not name either, because it asks only which nodes have yet to start Raft. That was [mended later](bugs/first-bugs.md#a-wait-that-safety-did-not-need), and the second wait is gone.
 
 ## Planted bugs
 

@@ -25,8 +25,8 @@ A promise may be broken for other reasons too. Format 8 also ranked a round that
 
 Acts that are drawn one at a time missed W1, and found O7 once. So the operator now often goes back right after it has let a finished study go on, and each history ends with a deleted study and twelve more acts.
 
-Under today's rules, the histories found [a leak across the upgrade](bug-idle-count-across-the-upgrade.md) and [a waiver that could not help](bug-waiver-omits-a-kept-site.md).
-Writing the checker showed that [the untrained model could still become the best](bug-best-is-the-untrained-model.md), which 500 histories did not find.
+Under today's rules, the histories found [a leak across the upgrade](bugs/idle-count-across-the-upgrade.md) and [a waiver that could not help](bugs/waiver-omits-a-kept-site.md).
+Writing the checker showed that [the untrained model could still become the best](bugs/best-is-the-untrained-model.md), which 500 histories did not find.
 
 They leave out `[privacy]`, series, a second study, more than one colluder, changes of nodes and key rotation. The simulation has all but series and key rotation.
 

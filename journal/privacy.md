@@ -92,7 +92,7 @@ We planted six bugs: no wait before the upload, masks used twice, one upload too
 
 ## Poison
 
-This section is about release 0.3.0, and [the bug](bug-poison-in-noise.md) has since been fixed. `examples/sepsis/private_poison.py` then replayed the two example studies with one hostile site. Each figure is one run's AUROC. The length of the poison is in longest honest updates.
+This section is about release 0.3.0, and [the bug](bugs/poison-in-noise.md) has since been fixed. `examples/sepsis/private_poison.py` then replayed the two example studies with one hostile site. Each figure is one run's AUROC. The length of the poison is in longest honest updates.
 
 | Unit | Poison | No remedy | Long sums cut down | Random signs | A tenth of `max_samples` |
 |---|---|---|---|---|---|
@@ -108,7 +108,7 @@ This section is about release 0.3.0, and [the bug](bug-poison-in-noise.md) has s
 - **A low `max_samples` stops a hostile trainer,** and the example now uses it. We had first set it to a typical site's patients, which let one trainer send ten times what any honest site needs.
 - **Cutting down long sums does nothing.** The poison is no longer than an early honest sum, and does its harm by being the same in every round.
 - **A sharper test of the sum's norm does little,** by arithmetic. All sites' updates may point one way, and that allowance hides one site's poison.
-- **Random signs work in the replay,** but [a later prototype](bug-poison-in-noise.md) could not hold two colluding sites to them. A site would first upload its noise under a mask that is never opened. The coordinator would answer with a random sign for each value, and the site would add its noise with those signs.
+- **Random signs work in the replay,** but [a later prototype](bugs/poison-in-noise.md) could not hold two colluding sites to them. A site would first upload its noise under a mask that is never opened. The coordinator would answer with a random sign for each value, and the site would add its noise with those signs.
   An inquest would check that the two uploads differ by no more than an update. Honest noise is symmetric, so nothing is lost, and poison in the noise becomes noise. It costs a second upload, a further step in each round and a new proof, and binds only in rounds that are checked.
 - **Proving that the noise was drawn honestly** would need a commitment to each value. The review measured 13.5 s for one commitment to 20M words, and we did not try it.
 

@@ -269,7 +269,7 @@ Seed 103 ran a build with one more line of logging, to see that the workload doe
 
 ### What it found
 
-- **Replicas whose logs were all damaged formed a new, empty cluster,** and wrote over the audit log. No promise covers that many lost disks, but it destroyed what was left. [It is mended.](bugs.md#replicas-whose-logs-were-all-damaged-formed-a-new-cluster)
+- **Replicas whose logs were all damaged formed a new, empty cluster,** and wrote over the audit log. No promise covers that many lost disks, but it destroyed what was left. [It is mended.](bugs/first-bugs.md#replicas-whose-logs-were-all-damaged-formed-a-new-cluster)
 - **The list of promises claimed too much.** In seed 3, two of five replicas were frozen when a round with a box of 3 s began. Its cohort was formed 0.8 s later, without a site that was still looking for a node.
   [The rules for joining](../docs/scheduling.md#joining) allow that, but the list said that a punctual site is counted when its node freezes. It now states this limit. Waiting longer would make every short round pay for each site that has dropped out.
   The six sites of seed 6 also met two frozen replicas, in boxes of 3 and 8 s.
@@ -321,11 +321,11 @@ Every node was a process of its own, on one machine that had about five times mo
 
 After these runs, a review made `restore-and-an-old-disk` stricter. On `b34621ec`, with seed 3403, it then broke B15, R1 and D16 too, through the same bug as `gone-of-three`.
 
-All 43 episodes ran once more on `0e775e0b`, which has every fix, with a debug build and seed 3501. The same 17 promises were broken. In the episode `retry`, [a later upload took a receipt's place](bug-receipt-displaced.md) once in 586 cases.
+All 43 episodes ran once more on `0e775e0b`, which has every fix, with a debug build and seed 3501. The same 17 promises were broken. In the episode `retry`, [a later upload took a receipt's place](bugs/receipt-displaced.md) once in 586 cases.
 On that commit, `wardround-dst --seeds 8000000..8002000` kept every promise in all 2,000 seeds.
 
 While the episodes were being written, earlier commits ran with seeds 3101 to 3109. In one of their two timetables, a healthy site missed two rounds with a box of 3 s, as under D15. In the other, a node could not start for 40 s because another program had its port.
-Those runs also found [a false alarm of forgotten audit lines](bug-false-alarm-of-forgotten-lines.md), which is fixed and did not show again.
+Those runs also found [a false alarm of forgotten audit lines](bugs/false-alarm-of-forgotten-lines.md), which is fixed and did not show again.
 
 ### The verdicts of the fourth check
 
@@ -336,63 +336,63 @@ Those runs also found [a false alarm of forgotten audit lines](bug-false-alarm-o
 | B1 | Held | | |
 | B2 | Held | | |
 | B3 | Held | | |
-| B4 | Held | | [An empty folder beside an old disk](bug-empty-folder-beside-old-disk.md); [copies of removed nodes](bug-copies-of-removed-nodes.md) |
+| B4 | Held | | [An empty folder beside an old disk](bugs/empty-folder-beside-old-disk.md); [copies of removed nodes](bugs/copies-of-removed-nodes.md) |
 | B5 | Held | | |
-| B6 | **Broken** | A restore of a backup [withdraws what came after it](bug-every-copy-lost.md), and [gives out its numbers again](bug-restore-reuses-numbers.md) | |
+| B6 | **Broken** | A restore of a backup [withdraws what came after it](bugs/every-copy-lost.md), and [gives out its numbers again](bugs/restore-reuses-numbers.md) | |
 | B7 | **Broken** | As B6 | |
-| B8 | **Broken** | Only by the root's waiver, which exposes the sites that it names. We recovered that update. No episode exposed a site without one | [Sums can be subtracted](bug-sums-subtract.md); [two studies](bug-two-studies.md); and the README's other issues of privacy |
+| B8 | **Broken** | Only by the root's waiver, which exposes the sites that it names. We recovered that update. No episode exposed a site without one | [Sums can be subtracted](bugs/sums-subtract.md); [two studies](bugs/two-studies.md); and the README's other issues of privacy |
 | B9 | Held | | |
 | B10 | Held | | |
 | B11 | Held | Revocations were repeated after a restore, as the guide says | |
-| B12 | **Broken** | [No line after a sender hangs up](bug-refusal-after-hang-up.md): 5 of 5 uploads | |
+| B12 | **Broken** | [No line after a sender hangs up](bugs/refusal-after-hang-up.md): 5 of 5 uploads | |
 | B13 | **Broken** | As B6 | |
 | B14 | Held | | |
-| B15 | **Broken** | [A restart with one replica gone](bug-restart-with-one-gone.md) stops the study. A retry [waits for the root](bug-retry-exemptions.md) where the only way on would expose a site | |
-| B16 | Held in part | A planted record and the latest updates were on no node's disk, log or metrics. The wire was not read | [A hostile trainer](bug-trainer-escapes.md) |
-| R1 | **Broken** | [A restart with one replica gone](bug-restart-with-one-gone.md) stops the study. Also as D15 | |
+| B15 | **Broken** | [A restart with one replica gone](bugs/restart-with-one-gone.md) stops the study. A retry [waits for the root](bugs/retry-exemptions.md) where the only way on would expose a site | |
+| B16 | Held in part | A planted record and the latest updates were on no node's disk, log or metrics. The wire was not read | [A hostile trainer](bugs/trainer-escapes.md) |
+| R1 | **Broken** | [A restart with one replica gone](bugs/restart-with-one-gone.md) stops the study. Also as D15 | |
 | R2 | Held | | |
-| R3 | **Broken** | As B6 and R4. [A restart of all nodes voids a receipt](bug-accepted-updates-lost.md). New: [a later upload takes a receipt's place in a retry](bug-receipt-displaced.md) | |
-| R4 | **Broken** | [One flipped bit in the archive](bug-archive-has-one-copy.md) loses a version | |
-| D1 | Held | The worst error was 7.7e-5 | [Inexact steps](bug-inexact-steps.md); [unfair clipping](bug-unfair-clipping.md) |
-| D2 | Held | The checker starts FedAdam from rest, as the system does | [FedAdam's start](bug-fedadam-start.md) |
+| R3 | **Broken** | As B6 and R4. [A restart of all nodes voids a receipt](bugs/accepted-updates-lost.md). New: [a later upload takes a receipt's place in a retry](bugs/receipt-displaced.md) | |
+| R4 | **Broken** | [One flipped bit in the archive](bugs/archive-has-one-copy.md) loses a version | |
+| D1 | Held | The worst error was 7.7e-5 | [Inexact steps](bugs/inexact-steps.md); [unfair clipping](bugs/unfair-clipping.md) |
+| D2 | Held | The checker starts FedAdam from rest, as the system does | [FedAdam's start](bugs/fedadam-start.md) |
 | D3 | Held | | |
 | D4 | Held | | |
 | D5 | Held | | |
-| D6 | Held | | [An aggregator's disk counts too](bug-accepted-updates-lost.md) |
+| D6 | Held | | [An aggregator's disk counts too](bugs/accepted-updates-lost.md) |
 | D7 | Held | | As D6 |
 | D8 | Held | Apart from a restore, which is under B7 | |
 | D9 | Held | Likewise | |
-| D10 | Held | Reasons that rest on a request's bytes were checked only where an episode sent them | [False refusals](bug-false-refusals.md) |
+| D10 | Held | Reasons that rest on a request's bytes were checked only where an episode sent them | [False refusals](bugs/false-refusals.md) |
 | D11 | Held | | |
-| D12 | Held | | [A restore in a study with noise](bug-restore-understates-epsilon.md) |
+| D12 | Held | | [A restore in a study with noise](bugs/restore-understates-epsilon.md) |
 | D13 | Held | In the timetables | |
 | D14 | Held | | |
-| D15 | **Broken** | [Frozen nodes cost punctual sites their round](bug-punctual-site-left-out.md): 23 of 2,123 cases with five replicas, and none with three | |
+| D15 | **Broken** | [Frozen nodes cost punctual sites their round](bugs/punctual-site-left-out.md): 23 of 2,123 cases with five replicas, and none with three | |
 | D16 | **Broken** | As B15 | |
-| D17 | **Broken** | A round was held for 19 boxes [under a new leader](bug-deadlines-restart.md), and for over 14 [by a hung trainer that its quorum needed](bug-hung-trainer.md). An outage of five boxes aborted nothing | |
-| D18 | Held | In the timetables. An agent that restarts before it has masked now [loses that round](bug-restored-masks.md) | [Slow starts](bug-slow-trainer-start.md); [an unread log](bug-agent-blocks-on-its-log.md) |
-| D19 | Held in part | Slow links between nodes. No slow disk or slow upload | [Slow links](bug-slow-links.md) |
+| D17 | **Broken** | A round was held for 19 boxes [under a new leader](bugs/deadlines-restart.md), and for over 14 [by a hung trainer that its quorum needed](bugs/hung-trainer.md). An outage of five boxes aborted nothing | |
+| D18 | Held | In the timetables. An agent that restarts before it has masked now [loses that round](bugs/restored-masks.md) | [Slow starts](bugs/slow-trainer-start.md); [an unread log](bugs/agent-blocks-on-its-log.md) |
+| D19 | Held in part | Slow links between nodes. No slow disk or slow upload | [Slow links](bugs/slow-links.md) |
 | D20 | Held | One replica was a day ahead, and then a day behind | |
 | D21 | Held | | As B4 |
 | D22 | Held in part | Rolling restarts. No upgrade was undone | |
 | D23 | Held | | |
-| D24 | **Broken** | [A site that saw a withdrawn version goes on](bug-restore-unnoticed.md) | |
+| D24 | **Broken** | [A site that saw a withdrawn version goes on](bugs/restore-unnoticed.md) | |
 | D25 | Held | | |
 | D26 | **Broken** | As R4 | |
-| D27 | Held | | [Rotation after a restore](bug-restore-rotation-fails.md) |
-| D28 | **Broken** | [A cut-off node serves a revoked reader](bug-revoked-reader.md) | |
+| D27 | Held | | [Rotation after a restore](bugs/restore-rotation-fails.md) |
+| D28 | **Broken** | [A cut-off node serves a revoked reader](bugs/revoked-reader.md) | |
 | D29 | Held | | |
 | D30 | Held | | |
 | D31 | Held | | |
-| D32 | **Broken** | On purpose. The deadline is gone, since it [broke B8](bug-retry-exemptions.md). Every wait was needed, and `status` named its sites | |
+| D32 | **Broken** | On purpose. The deadline is gone, since it [broke B8](bugs/retry-exemptions.md). Every wait was needed, and `status` named its sites | |
 | D33 | Held in part | Only the logged thresholds, and one confirmation for each round. No coordinator lied | |
-| D34 | Held | In the timetables, with the hospital as the unit | [Epsilon after a restore](bug-restore-understates-epsilon.md); [long native calls](bug-long-native-calls.md) |
-| D35 | Held in part | No honest site was convicted. No site was hostile | [A hidden boost](bug-hidden-boost.md); [poison in noise](bug-poison-in-noise.md) |
-| D36 | Held | In the timetables | [Other studies' names](bug-study-names.md) |
+| D34 | Held | In the timetables, with the hospital as the unit | [Epsilon after a restore](bugs/restore-understates-epsilon.md); [long native calls](bugs/long-native-calls.md) |
+| D35 | Held in part | No honest site was convicted. No site was hostile | [A hidden boost](bugs/hidden-boost.md); [poison in noise](bugs/poison-in-noise.md) |
+| D36 | Held | In the timetables | [Other studies' names](bugs/study-names.md) |
 | D37 | **Broken** | As D24 | |
-| D38 | Held in part | As B16, and frozen and local tensors | [A lone metric](bug-lone-metric.md); [counts from a census](bug-census-counts.md) |
-| D39 | Held in part | Approval, reading the kit and the state folder, and erasing the upload. No hospital had a policy | [A hostile trainer](bug-trainer-escapes.md) |
-| D40 | Held in part | Huge and unsigned orders, spare and revoked kits, and 30 s of noise | [A stranger's flood](bug-stranger-flood.md); [silent sockets](bug-silent-sockets.md) |
+| D38 | Held in part | As B16, and frozen and local tensors | [A lone metric](bugs/lone-metric.md); [counts from a census](bugs/census-counts.md) |
+| D39 | Held in part | Approval, reading the kit and the state folder, and erasing the upload. No hospital had a policy | [A hostile trainer](bugs/trainer-escapes.md) |
+| D40 | Held in part | Huge and unsigned orders, spare and revoked kits, and 30 s of noise | [A stranger's flood](bugs/stranger-flood.md); [silent sockets](bugs/silent-sockets.md) |
 | D41 | Held in part | Folders, kits and a backup of 0.2.0, in mid-round. Its messages are turned away on purpose | |
 
 ### What the fourth check added
@@ -414,10 +414,10 @@ The fifth check repeats the fourth on the last fixes for release 0.3.0, against 
 **On commit `64f3fcc7`, 11 of the 61 promises were broken, 42 held, and 8 held as far as a record shows.** The fourth check had found 17 broken, and release 0.2.0 broke 26.
 No step was wrong, and no run lost or changed a saved version unless every disk was destroyed. The broken promises have these causes:
 
-- [Every copy of the newest versions is lost](bug-every-copy-lost.md), and a backup is restored: B6, B7, B13 and R3.
-- [A replica loses power while another is gone](bug-power-loss-with-one-gone.md), and the study waits for an operator: B15, R1 and D16.
-- [A small study waits for the root's waiver](bug-retry-waits-for-root.md), which then gives up a site's update: B8, B15, D16 and D32.
-- [An honest site with many records sits out a round](bug-heavy-site-sits-out.md) after rounds whose weights were lopsided: R1 and D15. This check found it.
+- [Every copy of the newest versions is lost](bugs/every-copy-lost.md), and a backup is restored: B6, B7, B13 and R3.
+- [A replica loses power while another is gone](bugs/power-loss-with-one-gone.md), and the study waits for an operator: B15, R1 and D16.
+- [A small study waits for the root's waiver](bugs/retry-waits-for-root.md), which then gives up a site's update: B8, B15, D16 and D32.
+- [An honest site with many records sits out a round](bugs/heavy-site-sits-out.md) after rounds whose weights were lopsided: R1 and D15. This check found it.
 - Release 0.3.0 does not talk to 0.2.0: D41. That was already so in the fourth check, which counted the promise as held in part.
 
 ### The runs of the fifth check
@@ -437,7 +437,7 @@ Every node was a process of its own, from a release build, on one machine that o
 Seeds 5001 to 5003 ran single episodes on a debug build while two new ones were being written. The rule for D41 came after the runs on `ef790b3e`, so `upgrade` ran once more there, with seed 5005. None of these runs broke another promise.
 
 An earlier pass, on `571845cb` with seeds 4001 to 4005, left no records. Besides the first three causes above, it met bugs that have since been fixed and did not show again:
-a revoked auditor's export, [punctual sites that were left out](bug-punctual-site-left-out.md), [a hung trainer](bug-hung-trainer.md), [a slow start](bug-slow-trainer-start.md), [a reboot without a trainer](bug-reboot-waits-for-trainer.md), and an earlier state folder that a trainer could read.
+a revoked auditor's export, [punctual sites that were left out](bugs/punctual-site-left-out.md), [a hung trainer](bugs/hung-trainer.md), [a slow start](bugs/slow-trainer-start.md), [a reboot without a trainer](bugs/reboot-waits-for-trainer.md), and an earlier state folder that a trainer could read.
 
 ### The verdicts of the fifth check
 
@@ -448,27 +448,27 @@ a revoked auditor's export, [punctual sites that were left out](bug-punctual-sit
 | B1 | Held | | |
 | B2 | Held | | |
 | B3 | Held | | |
-| B4 | Held | | [Copies of removed nodes](bug-copies-of-removed-nodes.md); [a proof after `--trust-disk`](bug-forced-start-leaves-a-proof.md) |
+| B4 | Held | | [Copies of removed nodes](bugs/copies-of-removed-nodes.md); [a proof after `--trust-disk`](bugs/forced-start-leaves-a-proof.md) |
 | B5 | Held | | |
-| B6 | **Broken** | After the loss of every disk, a restore of a backup withdraws what came after it. No number named two models | [Every copy lost](bug-every-copy-lost.md) |
-| B7 | **Broken** | As B6 | [Copies of removed nodes](bug-copies-of-removed-nodes.md); [every copy lost](bug-every-copy-lost.md); [a proof after `--trust-disk`](bug-forced-start-leaves-a-proof.md) |
-| B8 | **Broken** | Only by the root's waiver, which exposes the site that it names. We recovered that update. No episode exposed a site without one | [One large update](bug-large-update-shows.md); [a restored site](bug-restored-site-forgets.md); [a retry shows a changed record](bug-retry-shows-records.md); [the wait for a waiver](bug-retry-waits-for-root.md); [sums can be subtracted](bug-sums-subtract.md); [values that one site moved](bug-values-show-in-sum.md) |
+| B6 | **Broken** | After the loss of every disk, a restore of a backup withdraws what came after it. No number named two models | [Every copy lost](bugs/every-copy-lost.md) |
+| B7 | **Broken** | As B6 | [Copies of removed nodes](bugs/copies-of-removed-nodes.md); [every copy lost](bugs/every-copy-lost.md); [a proof after `--trust-disk`](bugs/forced-start-leaves-a-proof.md) |
+| B8 | **Broken** | Only by the root's waiver, which exposes the site that it names. We recovered that update. No episode exposed a site without one | [One large update](bugs/large-update-shows.md); [a restored site](bugs/restored-site-forgets.md); [a retry shows a changed record](bugs/retry-shows-records.md); [the wait for a waiver](bugs/retry-waits-for-root.md); [sums can be subtracted](bugs/sums-subtract.md); [values that one site moved](bugs/values-show-in-sum.md) |
 | B9 | Held | | |
 | B10 | Held | | |
 | B11 | Held | Revocations were repeated after a restore, as the guide says | |
 | B12 | Held | Also for all five uploads whose sender hung up | |
-| B13 | **Broken** | As B6 | [Every copy lost](bug-every-copy-lost.md); [a lying replica](bug-lying-replica.md) |
+| B13 | **Broken** | As B6 | [Every copy lost](bugs/every-copy-lost.md); [a lying replica](bugs/lying-replica.md) |
 | B14 | Held | | |
-| B15 | **Broken** | A study waits for an operator after a loss of power with one replica or its disk gone. A small study waits for the root where every way on would expose a site | [Colluders in a study with noise](bug-colluders-stop-noised-study.md); [fixed bounds](bug-fixed-bounds-wait.md); [a power loss with one replica gone](bug-power-loss-with-one-gone.md); [the wait for a waiver](bug-retry-waits-for-root.md); [a suspect without its state](bug-suspect-without-state.md); [crashes beside a lost disk](bug-crashes-beside-a-lost-disk.md) |
-| B16 | Held in part | A planted record and the latest updates were on no node's disk, log or metrics. The wire was not read | [A retry shows a changed record](bug-retry-shows-records.md); [sums can be subtracted](bug-sums-subtract.md); [a telling withdrawal](bug-telling-withdrawal.md) |
-| R1 | **Broken** | The waits after a loss of power, as in B15. Also as D15 | [A heavy site sits out](bug-heavy-site-sits-out.md); [a power loss with one replica gone](bug-power-loss-with-one-gone.md); [crashes beside a lost disk](bug-crashes-beside-a-lost-disk.md) |
-| R2 | Held | | [Copies of removed nodes](bug-copies-of-removed-nodes.md); [a proof after `--trust-disk`](bug-forced-start-leaves-a-proof.md) |
-| R3 | **Broken** | As B6 | [Copies of removed nodes](bug-copies-of-removed-nodes.md); [every copy lost](bug-every-copy-lost.md); [a proof after `--trust-disk`](bug-forced-start-leaves-a-proof.md); [logs damaged in different records](bug-logs-damaged-in-different-records.md) |
-| R4 | Held | Through a rotted, hung or lost store of the archive. The loss of every disk is under R3 | [Every copy lost](bug-every-copy-lost.md); [logs damaged in different records](bug-logs-damaged-in-different-records.md) |
-| D1 | Held | The worst error was 6.1e-5 | [A forged cut](bug-forged-cut.md); [a hidden boost](bug-hidden-boost.md); [tiny steps](bug-tiny-steps.md) |
-| D2 | Held | | [Ties that go unnoticed](bug-ties-unnoticed.md) |
+| B15 | **Broken** | A study waits for an operator after a loss of power with one replica or its disk gone. A small study waits for the root where every way on would expose a site | [Colluders in a study with noise](bugs/colluders-stop-noised-study.md); [fixed bounds](bugs/fixed-bounds-wait.md); [a power loss with one replica gone](bugs/power-loss-with-one-gone.md); [the wait for a waiver](bugs/retry-waits-for-root.md); [a suspect without its state](bugs/suspect-without-state.md); [crashes beside a lost disk](bugs/crashes-beside-a-lost-disk.md) |
+| B16 | Held in part | A planted record and the latest updates were on no node's disk, log or metrics. The wire was not read | [A retry shows a changed record](bugs/retry-shows-records.md); [sums can be subtracted](bugs/sums-subtract.md); [a telling withdrawal](bugs/telling-withdrawal.md) |
+| R1 | **Broken** | The waits after a loss of power, as in B15. Also as D15 | [A heavy site sits out](bugs/heavy-site-sits-out.md); [a power loss with one replica gone](bugs/power-loss-with-one-gone.md); [crashes beside a lost disk](bugs/crashes-beside-a-lost-disk.md) |
+| R2 | Held | | [Copies of removed nodes](bugs/copies-of-removed-nodes.md); [a proof after `--trust-disk`](bugs/forced-start-leaves-a-proof.md) |
+| R3 | **Broken** | As B6 | [Copies of removed nodes](bugs/copies-of-removed-nodes.md); [every copy lost](bugs/every-copy-lost.md); [a proof after `--trust-disk`](bugs/forced-start-leaves-a-proof.md); [logs damaged in different records](bugs/logs-damaged-in-different-records.md) |
+| R4 | Held | Through a rotted, hung or lost store of the archive. The loss of every disk is under R3 | [Every copy lost](bugs/every-copy-lost.md); [logs damaged in different records](bugs/logs-damaged-in-different-records.md) |
+| D1 | Held | The worst error was 6.1e-5 | [A forged cut](bugs/forged-cut.md); [a hidden boost](bugs/hidden-boost.md); [tiny steps](bugs/tiny-steps.md) |
+| D2 | Held | | [Ties that go unnoticed](bugs/ties-unnoticed.md) |
 | D3 | Held | | |
-| D4 | Held | | [A proof after `--trust-disk`](bug-forced-start-leaves-a-proof.md) |
+| D4 | Held | | [A proof after `--trust-disk`](bugs/forced-start-leaves-a-proof.md) |
 | D5 | Held | | |
 | D6 | Held | Also when both aggregators and one replica lost their disks together | |
 | D7 | Held | | |
@@ -477,34 +477,34 @@ a revoked auditor's export, [punctual sites that were left out](bug-punctual-sit
 | D10 | Held | Reasons that rest on a request's bytes were checked only where an episode sent them | |
 | D11 | Held | | |
 | D12 | Held | | |
-| D13 | Held | In the timetables | [Logs damaged in different records](bug-logs-damaged-in-different-records.md) |
+| D13 | Held | In the timetables | [Logs damaged in different records](bugs/logs-damaged-in-different-records.md) |
 | D14 | Held | | |
-| D15 | **Broken** | Once in 20,052 cases, in the episode `heavy-sites`. No failure of a node cost a healthy site its round | [A heavy site sits out](bug-heavy-site-sits-out.md) |
-| D16 | **Broken** | As B15. The cluster also waits when two of three disks are lost, one empty and one old | [Fixed bounds](bug-fixed-bounds-wait.md); [a power loss with one replica gone](bug-power-loss-with-one-gone.md); [the wait for a waiver](bug-retry-waits-for-root.md); [a suspect without its state](bug-suspect-without-state.md); [crashes beside a lost disk](bug-crashes-beside-a-lost-disk.md) |
-| D17 | Held | With boxes of 3 s, also under a new leader, and when the quorum needed the hung trainer. The check allows 3 s for carrying out the decision | [More than ten boxes](bug-more-than-ten-boxes.md) |
-| D18 | Held | Also with a trainer that needed 65 s to start, or could not start after a reboot | [A hostile trainer](bug-trainer-escapes.md) |
-| D19 | Held in part | Slow links between nodes. No slow disk or slow upload | [Needless elections](bug-needless-elections.md) |
+| D15 | **Broken** | Once in 20,052 cases, in the episode `heavy-sites`. No failure of a node cost a healthy site its round | [A heavy site sits out](bugs/heavy-site-sits-out.md) |
+| D16 | **Broken** | As B15. The cluster also waits when two of three disks are lost, one empty and one old | [Fixed bounds](bugs/fixed-bounds-wait.md); [a power loss with one replica gone](bugs/power-loss-with-one-gone.md); [the wait for a waiver](bugs/retry-waits-for-root.md); [a suspect without its state](bugs/suspect-without-state.md); [crashes beside a lost disk](bugs/crashes-beside-a-lost-disk.md) |
+| D17 | Held | With boxes of 3 s, also under a new leader, and when the quorum needed the hung trainer. The check allows 3 s for carrying out the decision | [More than ten boxes](bugs/more-than-ten-boxes.md) |
+| D18 | Held | Also with a trainer that needed 65 s to start, or could not start after a reboot | [A hostile trainer](bugs/trainer-escapes.md) |
+| D19 | Held in part | Slow links between nodes. No slow disk or slow upload | [Needless elections](bugs/needless-elections.md) |
 | D20 | Held | One replica was a day ahead, and then a day behind | |
-| D21 | Held | | [Copies of removed nodes](bug-copies-of-removed-nodes.md) |
+| D21 | Held | | [Copies of removed nodes](bugs/copies-of-removed-nodes.md) |
 | D22 | Held in part | Rolling restarts, and an upgrade that was undone in mid-round. The upgrade from 0.2.0 cannot be a rolling one: see D41 | |
 | D23 | Held | | |
 | D24 | Held | | |
 | D25 | Held | | |
-| D26 | Held | | [A lost version blocks the archive](bug-lost-version-blocks-archive.md) |
-| D27 | Held | | [A thief after a rotation](bug-thief-after-rotation.md) |
-| D28 | Held | | [Status at a cut-off node](bug-revoked-staff.md) |
+| D26 | Held | | [A lost version blocks the archive](bugs/lost-version-blocks-archive.md) |
+| D27 | Held | | [A thief after a rotation](bugs/thief-after-rotation.md) |
+| D28 | Held | | [Status at a cut-off node](bugs/revoked-staff.md) |
 | D29 | Held | | |
 | D30 | Held | | |
 | D31 | Held | | |
-| D32 | **Broken** | On purpose. The deadline is gone, since it broke B8. Every wait was needed, and `status` named its sites | [The wait for a waiver](bug-retry-waits-for-root.md) |
-| D33 | Held in part | Only the logged thresholds, and one confirmation for each round. No coordinator lied | [A restored site](bug-restored-site-forgets.md); [a telling withdrawal](bug-telling-withdrawal.md) |
-| D34 | Held | In the timetables, with the hospital as the unit | [Poison in noise](bug-poison-in-noise.md); [a bound on the number of patients](bug-refusal-shows-patient-count.md); [a restored site](bug-restored-site-forgets.md) |
-| D35 | Held in part | No honest site was convicted. No site was hostile | [Colluders in a study with noise](bug-colluders-stop-noised-study.md); [fixed bounds](bug-fixed-bounds-wait.md); [a forged cut](bug-forged-cut.md); [a hidden boost](bug-hidden-boost.md); [a lying replica](bug-lying-replica.md); [ordinary poison](bug-ordinary-poison.md); [poison in noise](bug-poison-in-noise.md); [repeats on purpose](bug-repeats-on-purpose.md) |
+| D32 | **Broken** | On purpose. The deadline is gone, since it broke B8. Every wait was needed, and `status` named its sites | [The wait for a waiver](bugs/retry-waits-for-root.md) |
+| D33 | Held in part | Only the logged thresholds, and one confirmation for each round. No coordinator lied | [A restored site](bugs/restored-site-forgets.md); [a telling withdrawal](bugs/telling-withdrawal.md) |
+| D34 | Held | In the timetables, with the hospital as the unit | [Poison in noise](bugs/poison-in-noise.md); [a bound on the number of patients](bugs/refusal-shows-patient-count.md); [a restored site](bugs/restored-site-forgets.md) |
+| D35 | Held in part | No honest site was convicted. No site was hostile | [Colluders in a study with noise](bugs/colluders-stop-noised-study.md); [fixed bounds](bugs/fixed-bounds-wait.md); [a forged cut](bugs/forged-cut.md); [a hidden boost](bugs/hidden-boost.md); [a lying replica](bugs/lying-replica.md); [ordinary poison](bugs/ordinary-poison.md); [poison in noise](bugs/poison-in-noise.md); [repeats on purpose](bugs/repeats-on-purpose.md) |
 | D36 | Held | | |
 | D37 | Held | | |
-| D38 | Held in part | As B16, and frozen and local tensors | [A bound on the number of patients](bug-refusal-shows-patient-count.md); [size classes](bug-size-classes.md); [values that one site moved](bug-values-show-in-sum.md) |
-| D39 | Held in part | Approval, reading the kit and a present or earlier state folder, and erasing the upload. No hospital had a policy | [A hostile trainer](bug-trainer-escapes.md) |
-| D40 | Held in part | Huge and unsigned orders, spare and revoked kits, noise, strangers' requests and silent sockets | [A lying replica](bug-lying-replica.md); [needless elections](bug-needless-elections.md) |
+| D38 | Held in part | As B16, and frozen and local tensors | [A bound on the number of patients](bugs/refusal-shows-patient-count.md); [size classes](bugs/size-classes.md); [values that one site moved](bugs/values-show-in-sum.md) |
+| D39 | Held in part | Approval, reading the kit and a present or earlier state folder, and erasing the upload. No hospital had a policy | [A hostile trainer](bugs/trainer-escapes.md) |
+| D40 | Held in part | Huge and unsigned orders, spare and revoked kits, noise, strangers' requests and silent sockets | [A lying replica](bugs/lying-replica.md); [needless elections](bugs/needless-elections.md) |
 | D41 | **Broken** | On purpose. Release 0.3.0 turns away the messages of 0.2.0, which is [a cost of the fixes](cost-of-the-fixes.md#compatibility). It read that release's folders and kits in mid-round | |
 
 ### What the fifth check added
@@ -524,10 +524,10 @@ On that commit no step was wrong, the worst error being 6.1e-5, and no run lost 
 
 | Verdict | Promises | Why, or how far |
 |---|---|---|
-| **Broken** | B6, B7, B13, R3 | [Every disk is lost](bug-every-copy-lost.md), and restoring a backup withdraws what came after it |
-| **Broken** | B15, R1, D16 | [A loss of power with one replica or its disk gone](bug-power-loss-with-one-gone.md) waits for an operator. For D16, so do two lost disks of three, one empty and one old |
-| **Broken** | B8, D32, and B15 and D16 again | [A small study waits for the root's waiver](bug-retry-waits-for-root.md), which exposes the site that it names. No episode exposed a site without one |
-| **Broken** | D15, and R1 again | [An honest site was suspended for one round](bug-slow-proof-suspends.md). That happened once, on `aee1cf2d`, and the rule has not changed since. No healthy site was left out in the 20,501 cases on the final commit |
+| **Broken** | B6, B7, B13, R3 | [Every disk is lost](bugs/every-copy-lost.md), and restoring a backup withdraws what came after it |
+| **Broken** | B15, R1, D16 | [A loss of power with one replica or its disk gone](bugs/power-loss-with-one-gone.md) waits for an operator. For D16, so do two lost disks of three, one empty and one old |
+| **Broken** | B8, D32, and B15 and D16 again | [A small study waits for the root's waiver](bugs/retry-waits-for-root.md), which exposes the site that it names. No episode exposed a site without one |
+| **Broken** | D15, and R1 again | [An honest site was suspended for one round](bugs/slow-proof-suspends.md). That happened once, on `aee1cf2d`, and the rule has not changed since. No healthy site was left out in the 20,501 cases on the final commit |
 | **Broken** | D41 | Release 0.3.0 turns away the messages of 0.2.0, on purpose. It read that release's folders and kits |
 | Held in part | B16, D19, D22, D33, D35, D38, D39, D40 | As far as in [the fifth check](#the-verdicts-of-the-fifth-check). For D35, the suspended site was not convicted |
 | Held | B1 to B5, B9 to B12, B14, R2, R4, D1 to D14, D17, D18, D20, D21, D23 to D31, D34, D36, D37 | D34 only in the timetables, with the hospital as the unit |
@@ -554,20 +554,20 @@ On the last records, the episodes' 68 rules noticed all 74 spoiled records, and 
 
 There are four new episodes, and all of them hold on the final commit.
 
-- `damaged-logs` and `damaged-logs-in-every-file` flip a bit or erase a page in a different record of each log, also beside a replica that lags. On `597bb0ee`, [two of the first one's four cases](bug-logs-damaged-in-different-records.md) could not be mended.
+- `damaged-logs` and `damaged-logs-in-every-file` flip a bit or erase a page in a different record of each log, also beside a replica that lags. On `597bb0ee`, [two of the first one's four cases](bugs/logs-damaged-in-different-records.md) could not be mended.
 - `old-log-file` puts one file of the log back in time on two replicas. On `aee1cf2d` it lost two versions, as another review had found just before.
-- `archive-past-a-lost-version` destroys every copy of one version. On `597bb0ee`, [archiving stopped there](bug-lost-version-blocks-archive.md). The nodes must serve nothing for that version, and every other one as before.
+- `archive-past-a-lost-version` destroys every copy of one version. On `597bb0ee`, [archiving stopped there](bugs/lost-version-blocks-archive.md). The nodes must serve nothing for that version, and every other one as before.
 
 Some earlier fixes were also attacked with real processes, on `597bb0ee`:
 
 | Fix | Result |
 |---|---|
-| [A restored cluster frees a model](bug-restored-cluster-frees-a-model.md) | **Broken in three of seven ways,** each of which gave a site's exact update: a surviving disk that lagged, a root whose clock was ahead, and a second cluster. Sites now never free a model, and they refused in all seven |
-| [`doctor` removes a patient](bug-doctor-cannot-remove-a-patient.md) | It failed a sound trainer if `PATH` had no shell, or if a variable's name had a dot. Both pass since the shell was taken out |
-| [A refused tie sends noise](bug-refused-tie-sends-noise.md) | Held under three optimizers. The copies [still drift](bug-ties-unnoticed.md) |
-| [Deadlines under new leaders](bug-deadlines-restart.md), and [a hung validation](bug-first-validation-hangs.md) | Held with the leader killed every 0.5 to 4 s, and with a command that hung on two replicas or was slow on all. The waits for a lost batch and for shares were not attacked |
-| [A snapshot blocks a vote](bug-snapshot-blocks-vote.md) (R8) | Its test passed, and the study went on within 3 s after each of ten leaders died as a replica was catching up. We did not confirm that any died during an installation |
-| [Frozen nodes cost sites their round](bug-punctual-site-left-out.md) (P11) | Its two episodes held on all three commits |
+| [A restored cluster frees a model](bugs/restored-cluster-frees-a-model.md) | **Broken in three of seven ways,** each of which gave a site's exact update: a surviving disk that lagged, a root whose clock was ahead, and a second cluster. Sites now never free a model, and they refused in all seven |
+| [`doctor` removes a patient](bugs/doctor-cannot-remove-a-patient.md) | It failed a sound trainer if `PATH` had no shell, or if a variable's name had a dot. Both pass since the shell was taken out |
+| [A refused tie sends noise](bugs/refused-tie-sends-noise.md) | Held under three optimizers. The copies [still drift](bugs/ties-unnoticed.md) |
+| [Deadlines under new leaders](bugs/deadlines-restart.md), and [a hung validation](bugs/first-validation-hangs.md) | Held with the leader killed every 0.5 to 4 s, and with a command that hung on two replicas or was slow on all. The waits for a lost batch and for shares were not attacked |
+| [A snapshot blocks a vote](bugs/snapshot-blocks-vote.md) (R8) | Its test passed, and the study went on within 3 s after each of ten leaders died as a replica was catching up. We did not confirm that any died during an installation |
+| [Frozen nodes cost sites their round](bugs/punctual-site-left-out.md) (P11) | Its two episodes held on all three commits |
 
 The check still has no hostile agent, lying coordinator, real trainer or second machine, and it does not read the wire. Its updates are all of one ordinary size, so it does not test tiny steps or the clipping of outliers. Its torn writes tear only the first of the log's two files.
 
@@ -580,10 +580,10 @@ No step was wrong, the worst error being 6.1e-5, and no run lost or changed a sa
 
 | Verdict | Promises | Why, or how far |
 |---|---|---|
-| **Broken** | B6, B7, B13, R3 | [Every disk is lost](bug-every-copy-lost.md), and restoring a backup withdraws what came after it |
-| **Broken** | B15, R1, D16 | [A loss of power with one replica or its disk gone](bug-power-loss-with-one-gone.md) waits for an operator. For D16, so do two lost disks of three, one empty and one old. [Some partial partitions among five replicas](bug-three-late-replicas.md) stop a study until they heal |
-| **Broken** | B8, D32, and B15 and D16 again | [A small study waits for the root's waiver](bug-retry-waits-for-root.md), which exposes the site that it names. No episode exposed a site without one |
-| **Broken** | D15, and R1 again | [A punctual site that outweighs all the others](bug-heavy-site-sits-out.md) was left out of four versions. That is on purpose, since the sum would show its update. No other healthy site was left out in 20,384 cases |
+| **Broken** | B6, B7, B13, R3 | [Every disk is lost](bugs/every-copy-lost.md), and restoring a backup withdraws what came after it |
+| **Broken** | B15, R1, D16 | [A loss of power with one replica or its disk gone](bugs/power-loss-with-one-gone.md) waits for an operator. For D16, so do two lost disks of three, one empty and one old. [Some partial partitions among five replicas](bugs/three-late-replicas.md) stop a study until they heal |
+| **Broken** | B8, D32, and B15 and D16 again | [A small study waits for the root's waiver](bugs/retry-waits-for-root.md), which exposes the site that it names. No episode exposed a site without one |
+| **Broken** | D15, and R1 again | [A punctual site that outweighs all the others](bugs/heavy-site-sits-out.md) was left out of four versions. That is on purpose, since the sum would show its update. No other healthy site was left out in 20,384 cases |
 | **Broken** | D41 | Release 0.3.0 turns away the messages of 0.2.0, [on purpose](cost-of-the-fixes.md#compatibility). It read that release's folders and kits |
 | Held in part | B16, D19, D22, D33, D35, D38, D39, D40 | As far as in [the fifth check](#the-verdicts-of-the-fifth-check). For D35, no honest site was convicted or suspended |
 | Held | B1 to B5, B9 to B12, B14, R2, R4, D1 to D14, D17, D18, D20, D21, D23 to D31, D34, D36, D37 | D34 only in the timetables, with the hospital as the unit |
@@ -598,8 +598,8 @@ Every node was a process of its own, from a release build unless the table says 
 |---|---|---|---|---|---|
 | `97c8a4f9` | The 64 episodes of the sixth check | 7001 | 314 kills, 98 freezes, 5 cuts, 68 empty disks and 37 old ones | 1,869 | 54 broke no rule, as before |
 | `97c8a4f9` | Seven new episodes | 7003 and 7005 | 31 kills, 7 partial partitions and 1 empty disk | 131 | Four broke no rule. The others are the heavy site and the two one-way partitions |
-| `97c8a4f9` | Random sets of cut links, each of which left a majority whole | 7004 | 30 sets, and 13 of links that carry only small packets | 399 | Three sets of cuts stalled the study, and the one among three replicas also stalled a study with sites to spare (seed 7006). [That is fixed](bug-leader-nobody-can-call.md) |
-| A debug build with that fix | The same, with the leader outside that majority | 7007 and 7107 | 18 sets among three replicas, and 26 among five | 448 | [One set among five](bug-three-late-replicas.md) stalled the study |
+| `97c8a4f9` | Random sets of cut links, each of which left a majority whole | 7004 | 30 sets, and 13 of links that carry only small packets | 399 | Three sets of cuts stalled the study, and the one among three replicas also stalled a study with sites to spare (seed 7006). [That is fixed](bugs/leader-nobody-can-call.md) |
+| A debug build with that fix | The same, with the leader outside that majority | 7007 and 7107 | 18 sets among three replicas, and 26 among five | 448 | [One set among five](bugs/three-late-replicas.md) stalled the study |
 | **`cde4e625`** | 72 episodes | 7011, and 7012 for the newest | 361 kills, 98 freezes, 6 cuts, 8 partial partitions, 55 empty disks and 34 old ones | 1,968 | 60 broke no rule |
 | `cde4e625` | Timetables with three and five replicas | 7013 and 7015 | 34 each | 379 and 321 | Every rule held |
 
@@ -611,18 +611,18 @@ There are eight new episodes. The first five were also run on a build from befor
 
 | Episode | What it plays | Before the fix | On `cde4e625` |
 |---|---|---|---|
-| `slow-proof` | A punctual agent is starved of processor time for 22 s during a spot check, once while the leader dies | [Both such sites were suspended](bug-slow-proof-suspends.md), and missed 32 rounds in all | Held |
-| `heavy-among-light` | One heavy site is left beside a quorum of light ones, and the leader dies | [Four receipts were voided](bug-heavy-site-sits-out.md) | None is voided, but the site is still left out |
-| `lost-snapshots` | Two replicas lose their snapshots, and the third has an earlier or a later one | [Neither case was wholly mended](bug-logs-damaged-in-different-records.md) | Held |
+| `slow-proof` | A punctual agent is starved of processor time for 22 s during a spot check, once while the leader dies | [Both such sites were suspended](bugs/slow-proof-suspends.md), and missed 32 rounds in all | Held |
+| `heavy-among-light` | One heavy site is left beside a quorum of light ones, and the leader dies | [Four receipts were voided](bugs/heavy-site-sits-out.md) | None is voided, but the site is still left out |
+| `lost-snapshots` | Two replicas lose their snapshots, and the third has an earlier or a later one | [Neither case was wholly mended](bugs/logs-damaged-in-different-records.md) | Held |
 | `old-file-beside-a-damaged-one` | On two replicas one file of the log is old, and the other has lost a record or its first page | Three versions were lost | Held in all four cases |
-| `partial-partitions` | Five ways to break some links among five replicas, with a quorum that needs every site | Two of them stalled: [late followers](bug-late-nodes-excuse-each-other.md) and [a link for small packets](bug-copies-over-a-bad-link.md) | Held |
-| `one-way-partition-of-three`, `one-way-partition-of-five` | The leader can call a majority, but has whole links with too few | [Both stalled](bug-leader-nobody-can-call.md) | Held |
-| `leader-with-a-lone-follower` | Two followers of five are cut off from the leader, and a third from the other followers. These cuts go both ways | | [It stalls](bug-three-late-replicas.md) |
+| `partial-partitions` | Five ways to break some links among five replicas, with a quorum that needs every site | Two of them stalled: [late followers](bugs/late-nodes-excuse-each-other.md) and [a link for small packets](bugs/copies-over-a-bad-link.md) | Held |
+| `one-way-partition-of-three`, `one-way-partition-of-five` | The leader can call a majority, but has whole links with too few | [Both stalled](bugs/leader-nobody-can-call.md) | Held |
+| `leader-with-a-lone-follower` | Two followers of five are cut off from the leader, and a third from the other followers. These cuts go both ways | | [It stalls](bugs/three-late-replicas.md) |
 
 Two rules became stricter: in a study with light sites, a `left_out` line no longer excuses a voided receipt. None was loosened.
 
 The check still has no hostile agent, lying coordinator, real trainer or second machine, and it does not read the wire. Its updates are all of one ordinary size, so it does not test tiny steps, tied weights or the clipping of outliers.
-It does not play a sector that cannot be read, or [mending across a forced start](bug-mending-across-a-forced-start.md).
+It does not play a sector that cannot be read, or [mending across a forced start](bugs/mending-across-a-forced-start.md).
 
 ## The eighth check
 
@@ -698,8 +698,8 @@ No step was wrong, no honest site was convicted or suspended, and no run lost or
 | Verdict | Promises | Why, or how far |
 |---|---|---|
 | **Broken** | B6, B7, B8, B13, B15, R1, R3, D16, D32 | For the same causes as in [the eighth check](#the-eighth-check). Ten episodes show them, as then |
-| **Broken** | D15 | [An honest neighbour of two silent cheats is benched](bug-honest-neighbour-benched.md). Only `false-words` and `slow-proof` show it |
-| **Broken** | D7 | [The cut links that stall five replicas](bug-three-late-replicas.md) also abort rounds, if they strike before the deals. Release 0.3.0 aborted three rounds under the same cuts |
+| **Broken** | D15 | [An honest neighbour of two silent cheats is benched](bugs/honest-neighbour-benched.md). Only `false-words` and `slow-proof` show it |
+| **Broken** | D7 | [The cut links that stall five replicas](bugs/three-late-replicas.md) also abort rounds, if they strike before the deals. Release 0.3.0 aborted three rounds under the same cuts |
 | Held in part | B16, D19, D22, D33, D35, D38, D39, D40 | As before. D35's second half has now been played, for false proofs and false words |
 | Held | The other 42 | D34 only in the timetables |
 | Held in episodes | N1, N2, N6, N16 to N18, N21, N23 to N26 | N2 and N26 only after the fixes below. N2 only for a node of this release |
@@ -713,7 +713,7 @@ No step was wrong, no honest site was convicted or suspended, and no run lost or
 |---|---|---|
 | **A renewal left most hospitals out, and said nothing.** | In `sites-in-bulk`, `alliance renew` renewed 6 of 26 sites. It works from `roster list --json`, which had only the members of the latest study. The others' memberships would have ended | The list has every site. `test_many_hospitals.py` has the test, which failed first |
 | A node changed a folder that it refused | In one `migration`, the old folder's hashes differed after the new node had refused it. Opening a folder deleted its unfinished files before the format was read. We reproduced that by hand, on release 0.3.0 too, but the record does not name the file | A node now reads the format first. `test_migration.py` has the test, which failed first. Release 0.3.0 still tidies a new folder |
-| An honest site sat out seven rounds | Two cheats stayed silent, and their common neighbour got two strikes | It is [an open bug](bug-honest-neighbour-benched.md). Both episodes still fail for it |
+| An honest site sat out seven rounds | Two cheats stayed silent, and their common neighbour got two strikes | It is [an open bug](bugs/honest-neighbour-benched.md). Both episodes still fail for it |
 | Rounds were aborted as `too_few_deals` | In `leader-with-a-lone-follower`, the round under way happened to finish, so the stall met the next one's deals | We first suspected the new code. A script that cut the same links between two rounds showed the same on release 0.3.0 |
 
 Four first failures were faults of the new episodes, and each was played again with the same seed once it was mended. The damage missed the frozen base, since a node stores the tensors in another order than the first file has them.
@@ -841,10 +841,10 @@ Five more runs failed, [for reasons that lie in the check](#the-runs-of-the-elev
 | **Broken** | B6, B7, B13, R3 | A restore from a backup withdraws what followed it |
 | **Broken** | B8, D32 | A retry waits for a waiver, which exposes a site |
 | **Broken** | B15, R1, D16 | That wait, and replicas that wait for an operator |
-| **Broken** | D15 | [An honest neighbour of silent cheats is benched](bug-honest-neighbour-benched.md) |
+| **Broken** | D15 | [An honest neighbour of silent cheats is benched](bugs/honest-neighbour-benched.md) |
 | Held in part | B16, D19, D22, D33, D35, D38, D39, D40 | As before |
 | Held | The other 43 | D34 now in an episode too |
-| Held in episodes | N1, N2, N6, N16 to N18, N21, N23 to N26, N29 to N36, N38 to N42 | N31 under its new rule, and N36 only after [a fix](bug-frozen-after-its-return.md) |
+| Held in episodes | N1, N2, N6, N16 to N18, N21, N23 to N26, N29 to N36, N38 to N42 | N31 under its new rule, and N36 only after [a fix](bugs/frozen-after-its-return.md) |
 | Held in part | N19, N20, N22, N37, N43 | No episode has a lying aggregator, or sees a round's side |
 | Not played | N3 to N5, N7 to N15, N27, N28 | As before |
 
@@ -852,7 +852,7 @@ Five more runs failed, [for reasons that lie in the check](#the-runs-of-the-elev
 
 | Fault | How it showed |
 |---|---|
-| **One frozen node had punctual sites left out** (D15, R1) | In `aggregators-in-uploads`, a site had trained after 0.8 s of a box of 90 s, and the round was sealed without it at 9.6 s. It had chosen its first node again while its poll was still open at another. When that first node froze, the leader took the site for offline. We first suspected the aggregators, but `frozen-after-its-return` loses two sites of ten among plain replicas, and does so on release 0.3.0 too. [It is fixed](bug-frozen-after-its-return.md) |
+| **One frozen node had punctual sites left out** (D15, R1) | In `aggregators-in-uploads`, a site had trained after 0.8 s of a box of 90 s, and the round was sealed without it at 9.6 s. It had chosen its first node again while its poll was still open at another. When that first node froze, the leader took the site for offline. We first suspected the aggregators, but `frozen-after-its-return` loses two sites of ten among plain replicas, and does so on release 0.3.0 too. [It is fixed](bugs/frozen-after-its-return.md) |
 | No test forbade an aggregator to take a noised upload | It showed in the second reading of [that change's tests](aggregators-take-uploads.md#changed-tests). The product was right |
 
 ### The rewritten promises
@@ -921,17 +921,17 @@ The check still has no lying coordinator, real trainer or second machine, and it
 
 This is the check of release 0.6.0. It adds [ten promises](../bench/promises/PROMISES.md#added-with-release-060), N116 to N125, and ends D31, D32, N16 and N17 with the retry rule and the moving cap. Its maker wrote none of the system and none of the fixes, and worked from the manual.
 
-**On commit `b36dfeb4`, the runs show four promises broken, all by [one known issue](bug-every-copy-lost.md).** No step was wrong, and every sum of a study with teams was over whole teams. The worst error of a step was 8.1e-4.
+**On commit `b36dfeb4`, the runs show four promises broken, all by [one known issue](bugs/every-copy-lost.md).** No step was wrong, and every sum of a study with teams was over whole teams. The worst error of a step was 8.1e-4.
 **This check is much narrower than the eleventh.** It played the 15 new episodes and two short timetables on that commit, and only 21 of the older episodes, on an earlier one. So its count of broken promises cannot be compared with the eleventh's.
 
 | Verdict | Promises | Why, or how far |
 |---|---|---|
 | **Broken** | B6, B7, B13, R3 | A restore from a backup withdraws what followed it. They held apart from that. |
-| **Broken** on `99fe9464`, and not played again | D15 | [An honest neighbour of silent cheats is benched](bug-honest-neighbour-benched.md). It held in every run on the final commit. |
+| **Broken** on `99fe9464`, and not played again | D15 | [An honest neighbour of silent cheats is benched](bugs/honest-neighbour-benched.md). It held in every run on the final commit. |
 | Held | B1 to B5, B9 to B12, B14, R2, R4, D1 to D12, D14, D23 to D25, D34, D37 | B10 to B12 only with real agents' uploads. Those of the courier held on `99fe9464`. |
 | Held | N116 to N125, N38, N46, N47, N50, N58, N86, N115 | N121 only in a second run, as told below. N125 also with a revision that changes a setting. |
-| Held in part | B8 | Only with teams, an honest coordinator and one study's own sums. No episode plays [the newcomer beside exposed sites](bug-newcomer-beside-exposed-sites.md), or another known leak. |
-| Held in part | B15, R1, D16 | [The replicas' wait for an operator](bug-power-loss-with-one-gone.md) and [a missing site of a single team](bug-required-site-missing.md) still break them, and were not counted. |
+| Held in part | B8 | Only with teams, an honest coordinator and one study's own sums. No episode plays [the newcomer beside exposed sites](bugs/newcomer-beside-exposed-sites.md), or another known leak. |
+| Held in part | B15, R1, D16 | [The replicas' wait for an operator](bugs/power-loss-with-one-gone.md) and [a missing site of a single team](bugs/required-site-missing.md) still break them, and were not counted. |
 | Held in part | B16, D13, D18, D21, D28, D30, D33, D35, D36, D38, D39, N2, N41 | Only as far as these runs touch them. No disk filled on purpose. |
 | Held on `99fe9464` only | N18 to N20, N26, N32, N42, N43 | One episode each |
 | Not checked | D17, D19, D20, D22, D26, D27, D29, D40, D41, and every other from N1 to N40 | No migration from 0.3.0 ran, and those episodes' new revisions are untried. The final commit had no disk images, five replicas or aggregators. |
@@ -981,11 +981,11 @@ That commit had two timetables and 40 of the 135 episodes. Another 22 episodes r
 
 | Verdict | Promises | Why, or how far |
 |---|---|---|
-| **Broken** | B6, B7, B13, R3 | [A restore from a backup withdraws what followed it](bug-every-copy-lost.md). They held apart from that. |
-| **Broken** | D15, R1 | In `false-words` an honest site is no longer invited. That looks like [the benched neighbour](bug-honest-neighbour-benched.md), as in the last check, but its standing was not recorded. |
+| **Broken** | B6, B7, B13, R3 | [A restore from a backup withdraws what followed it](bugs/every-copy-lost.md). They held apart from that. |
+| **Broken** | D15, R1 | In `false-words` an honest site is no longer invited. That looks like [the benched neighbour](bugs/honest-neighbour-benched.md), as in the last check, but its standing was not recorded. |
 | **Broken** | N133 | An agent with `--study` exits over changed code. Once all nodes have restarted, `status` no longer shows why. The manual now admits that. Otherwise each cause was shown and cleared. |
 | Held | N126 to N132 | In 46 further attempts of the episodes, also beside an inquest, going back, a revision, noise, restores and lost disks. The timetables had 20 more. |
-| Held | B1 to B5, B9 to B12, B14, R2, R4, D1 to D12, D14, D21, D23 to D27, D34, D37 | D1 and D2 only for these updates. [Momentum that cancels](bug-cancelled-momentum.md) breaks them, and was not played. |
+| Held | B1 to B5, B9 to B12, B14, R2, R4, D1 to D12, D14, D21, D23 to D27, D34, D37 | D1 and D2 only for these updates. [Momentum that cancels](bugs/cancelled-momentum.md) breaks them, and was not played. |
 | Held | N18 to N20, N29 to N32, N36 to N38, N42, N46, N47, N50, N58, N86, N115 to N118, N120 to N125 | N116 and N117 also with a revision of weights, and N116 and N36 with aggregators that take teams. |
 | Held in part | B8 | Only with teams, an honest coordinator and one study's own sums. No known leak was played. |
 | Held in part | B15, D16 | No episode played a known wait for an operator. The first two timetables below failed them on a crowded machine. |
@@ -1031,13 +1031,13 @@ Of the 143 episodes, 80 were judged: 59 on the later commit, and 21 only on the 
 
 | Verdict | Promises | Why, or how far |
 |---|---|---|
-| **Broken** | B6, B7, B13, R3 | [A restore from a backup withdraws what followed it](bug-every-copy-lost.md), in `backup-and-restore` and `restore-twice`. They held apart from that. |
-| **Broken** | D15, R1 | In `false-words` an honest site is no longer invited after two silent cheats, as with [the benched neighbour](bug-honest-neighbour-benched.md). |
-| **Broken** | D16 | In `two-disks-lost` the replicas [wait for an operator](bug-empty-folder-beside-old-disk.md), with one empty disk and one old one. |
+| **Broken** | B6, B7, B13, R3 | [A restore from a backup withdraws what followed it](bugs/every-copy-lost.md), in `backup-and-restore` and `restore-twice`. They held apart from that. |
+| **Broken** | D15, R1 | In `false-words` an honest site is no longer invited after two silent cheats, as with [the benched neighbour](bugs/honest-neighbour-benched.md). |
+| **Broken** | D16 | In `two-disks-lost` the replicas [wait for an operator](bugs/empty-folder-beside-old-disk.md), with one empty disk and one old one. |
 | **Failed once** | B15 | The timetable with five replicas, as told below |
 | Held | N134 to N140 | N137 and N138 on `59c1f9ba` only, in one run each. The largest model had 6.2 million values, and 21 sites. |
-| Held | B1 to B5, B9 to B12, B14, R2, R4, D1 to D14, D17 to D21, D23 to D27, D29, D34, D37 | D1 and D2 only for these updates, which are Gaussian. [Unresolved steps](bug-unresolved-steps.md) and [momentum that cancels](bug-cancelled-momentum.md) break them, and were not played. |
-| Held | N18 to N26, N29 to N33, N35 to N43, N46, N47, N50, N86, N115 to N117, N122, N124 to N129 | N20 in its new, weaker form: [a spoiler of narrow words is not named](bug-spoiler-unnamed.md). Many had only one episode. |
+| Held | B1 to B5, B9 to B12, B14, R2, R4, D1 to D14, D17 to D21, D23 to D27, D29, D34, D37 | D1 and D2 only for these updates, which are Gaussian. [Unresolved steps](bugs/unresolved-steps.md) and [momentum that cancels](bugs/cancelled-momentum.md) break them, and were not played. |
+| Held | N18 to N26, N29 to N33, N35 to N43, N46, N47, N50, N86, N115 to N117, N122, N124 to N129 | N20 in its new, weaker form: [a spoiler of narrow words is not named](bugs/spoiler-unnamed.md). Many had only one episode. |
 | Held in part | B8 | Only with teams, an honest coordinator and one study's own sums. No known leak was played, and nothing checks what the exact samples reveal within a team. |
 | Held in part | N142 | Only the total of rounds, the revocation and two requests for another study. Expiry, privacy and approval under `--all` were not played. |
 | Held in part | B16, D22, D28, D30, D33, D35, D36, D38 to D40, N2, N34, N58, N131 | Only as far as these runs touch them |

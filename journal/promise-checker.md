@@ -50,7 +50,7 @@ Debug builds, load average 150 to 300.
 | `--random 101 --faults 12`; `--random 102 --faults 12 --replicas 5` | 24 | none |
 | `--random 104` and `106`; `103` and `105` with `--replicas 5` | 100 | none |
 | `values`, `task`, `time_boxed` | 0, 1, 0 | none |
-| `outsiders` | 1 | `verdicts.refusal_logged`: three refusals shared a line that counted one. See [bugs.md](bugs.md); the run after the fix had none |
+| `outsiders` | 1 | `verdicts.refusal_logged`: three refusals shared a line that counted one. See [bugs.md](bugs/first-bugs.md); the run after the fix had none |
 
 No rule has had to be loosened for a run of honest sites. Two changes followed the system: sites that the simulator sets to lie are not held to the agent's promises, and
 the retry rule leaves out convicted sites, as the design says.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The ledger took any signed upload and any proposed version, and looked for cheats afterwards. That took strict rounds, spot checks, a search and marks on spoiled versions, and [still saved wrong steps](bug-hidden-boost.md).
+The ledger took any signed upload and any proposed version, and looked for cheats afterwards. That took strict rounds, spot checks, a search and marks on spoiled versions, and [still saved wrong steps](bugs/hidden-boost.md).
 With [proven uploads](proven-uploads.md) all four can go, but only if no code path can skip a check.
 
 ## What the log holds
@@ -31,8 +31,8 @@ The server's step is now `Stepper` in the crate `model`. `Study` lost four field
 
 ## Open bugs that we tried again
 
-[The hidden boost](bug-hidden-boost.md), [the forged cut](bug-forged-cut.md) and [the wait for a fixed bound](bug-fixed-bounds-wait.md) are fixed. [Repeats on purpose](bug-repeats-on-purpose.md) and [size classes](bug-size-classes.md) stay open, and their pages have the attempts.
-Nothing was left of [the heavy site that sat out](bug-heavy-site-sits-out.md).
+[The hidden boost](bugs/hidden-boost.md), [the forged cut](bugs/forged-cut.md) and [the wait for a fixed bound](bugs/fixed-bounds-wait.md) are fixed. [Repeats on purpose](bugs/repeats-on-purpose.md) and [size classes](bugs/size-classes.md) stay open, and their pages have the attempts.
+Nothing was left of [the heavy site that sat out](bugs/heavy-site-sits-out.md).
 
 **One false mark kept uploads long for good.** In a model that was mostly one frozen tensor of zeros, it raised the bits for each value from 32 to 187. A tensor that has been idle for eight versions now loses its history, if that asks for over 1.25 times the bits of one that never moved.
 A cheaper history stays, or a tensor that moves in every 20th version would have each of those rounds repeated. Dropping only the history of false marks would not do, since a real step of 1e-40 costs as much.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Sites prove their bounds only in an inquest, after a sum is open. So a patched agent gets wrong steps saved: with [a hidden boost](bug-hidden-boost.md) of up to 100 times its bound, or with [poison in its noise](bug-poison-in-noise.md).
+Sites prove their bounds only in an inquest, after a sum is open. So a patched agent gets wrong steps saved: with [a hidden boost](bugs/hidden-boost.md) of up to 100 times its bound, or with [poison in its noise](bugs/poison-in-noise.md).
 A design review proposed commitments to rows with an exact norm proof, and a second review attacked that design. The `proofs` crate builds it, and [its page](../docs/proofs.md) is the specification.
 Models wrote the design, both reviews and the code, and no cryptographer has looked at any of them. [Another entry](proof-speed.md) is about its speed.
 
@@ -58,4 +58,4 @@ Each figure is one run's AUROC. A clean run has 0.823 with the patient as the un
 | In the update, within its bound | 0.819 | **0.259** | 0.811 | 0.805 |
 | In both | 0.819 | **0.322** | 0.811 | 0.795 |
 
-So poison in the noise now costs at most 0.02. But with the patient as the unit, 15 colluders still ruin the model with updates that are within their bound, which is [poison of an ordinary size](bug-ordinary-poison.md). No proof of a norm can stop that.
+So poison in the noise now costs at most 0.02. But with the patient as the unit, 15 colluders still ruin the model with updates that are within their bound, which is [poison of an ordinary size](bugs/ordinary-poison.md). No proof of a norm can stop that.

@@ -52,7 +52,7 @@ The leader now [allows for a first draw](../docs/scheduling.md#joining).
 | The suite `specification` | The same, for rows of any width, byte by byte | The reference masks and packs rows. The tensors' sizes are unchanged. |
 | `the_state_folder_never_holds_an_update_…` compared the file with the bytes sent | It reads the words and the trailer from the file, and compares those | The file also has the trailer's statement. |
 | `a_site_that_missed_versions_or_lost_power_fetches_only_the_adapter` bounded the whole upload | It holds the words to the same bound | A proof alone is longer than that. |
-| The expected failure `poison-in-noise` | The two tests of `dst/tests/inquest/noise.rs`, with the same sites, terms and limit | [The bug](bug-poison-in-noise.md) is fixed. |
+| The expected failure `poison-in-noise` | The two tests of `dst/tests/inquest/noise.rs`, with the same sites, terms and limit | [The bug](bugs/poison-in-noise.md) is fixed. |
 | In the crate `proofs`, three tests of noise added it as it was drawn | They add it with its rows' signs | The signs are new. |
 
 **A second reader** compared the first, third and sixth with release 0.3.0. The first two of those are stricter. The sixth no longer bounds the trailer, whose length the fake node still demands exactly. It did not read the others.

@@ -1,6 +1,6 @@
 # Letting the cap on weights rise again
 
-**The problem.** One lopsided round [lowered the cap for good](bug-idle-sites-flatten-weights.md), so that one passing absence made every later mean nearly unweighted. [The first design](weight-cap.md) chose that because a cap that moves between versions gave cosines of up to 0.996 with a heavy site's update.
+**The problem.** One lopsided round [lowered the cap for good](bugs/idle-sites-flatten-weights.md), so that one passing absence made every later mean nearly unweighted. [The first design](weight-cap.md) chose that because a cap that moves between versions gave cosines of up to 0.996 with a heavy site's update.
 
 | Option | Verdict |
 |---|---|
@@ -14,7 +14,7 @@ Weights of 3,000, 2,000, 1,000 and 100 pass, because the difference is 2,900, 1,
 
 - Each rise doubles the versions for which the next fall lasts. With a site that is away every other version, the test sees four rises in 24 versions.
 - The cap does not rise while the last sum's idle sites would make it fall again, so a site that stays idle costs one round in all.
-- Apart from [its return after an absence](bug-cap-stays-low.md), it does not rise in a study with named sums, whose versions count the same sites and so have no other difference to hide in.
+- Apart from [its return after an absence](bugs/cap-stays-low.md), it does not rise in a study with named sums, whose versions count the same sites and so have no other difference to hide in.
 - A colluder counts among the three sites of the difference, as it does in the retry rule.
 
 **What it changes.** Release 0.4.0 promised that the cap never rises. That promise protected heavy sites' updates, and it could not be kept together with right weights. The log has a line `cap_raised`, which `audit verify` and the checkers judge by its weights. Sites accept any signed cap, as before.

@@ -1,6 +1,6 @@
 # Every rank runs the loop, and a trainer can answer through pipes
 
-**The problem.** Hospitals train with `torchrun`, Lightning and Hugging Face, often through Slurm or in a container. After [the launchers' bug](bug-launchers.md), only rank 0 could loop, and it had to broadcast the weights itself.
+**The problem.** Hospitals train with `torchrun`, Lightning and Hugging Face, often through Slurm or in a container. After [the launchers' bug](bugs/launchers.md), only rank 0 could loop, and it had to broadcast the weights itself.
 Lightning's `strategy="ddp"` cannot be written that way. And `srun` gives the script pipes, on which it could not answer.
 
 Only the chosen options were built. The others were rejected by reasoning.

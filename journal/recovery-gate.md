@@ -23,14 +23,14 @@ safe as if it had been. `openraft`'s `allow_log_reversion` only keeps the leader
    "Recovering shared objects without stable storage"). So each start takes a greater *life* number, every message
    carries the lives that its sender knows, and C's reply gives B away. If B's old vote or acknowledgement still matters
    (the election is open, or the entry uncommitted), the node gives up its term. A round of probes counts only if
-   nobody in it knew of a life that the prober did not. The lives are [kept on disk too](bug-forgotten-process.md).
+   nobody in it knew of a life that the prober did not. The lives are [kept on disk too](bugs/forgotten-process.md).
 7. **The floor can fall.** It may be an entry that was never committed, and whose only holder is then wiped. A node that
    is behind keeps probing, and since every round gives a safe floor, it keeps the lowest.
 
-Two later rules amend rule 2. A node that [proves its disk](bug-restart-with-one-gone.md) needs only a majority that has caught up, [or an answer from everyone](bug-crashes-beside-a-lost-disk.md), and has no floor. And [an empty log counts as silence](bug-empty-folder-beside-old-disk.md).
+Two later rules amend rule 2. A node that [proves its disk](bugs/restart-with-one-gone.md) needs only a majority that has caught up, [or an answer from everyone](bugs/crashes-beside-a-lost-disk.md), and has no floor. And [an empty log counts as silence](bugs/empty-folder-beside-old-disk.md).
 
-`trust_disk` lowers rule 2 to a bare majority. A node refuses it if its log is empty, or [was lost and has not caught up](bug-missing-logs-follow-a-laggard.md).
-If damage leaves a majority without logs, the assumption is plainly broken, and [those nodes stop](bug-runbook-loses-versions.md).
+`trust_disk` lowers rule 2 to a bare majority. A node refuses it if its log is empty, or [was lost and has not caught up](bugs/missing-logs-follow-a-laggard.md).
+If damage leaves a majority without logs, the assumption is plainly broken, and [those nodes stop](bugs/runbook-loses-versions.md).
 
 ## What else was weighed
 

@@ -1,7 +1,7 @@
 # Rerunning the cases that lost data
 
 An independent review reran the scripts that first showed the worst bugs of release 0.2.0, on real processes and a busy machine. It ran each ten times on commit `571845cb`, since several depend on who wins an election,
-and once more after [its own changes to the gate](bug-restart-with-one-gone.md#an-independent-review). No run showed its bug.
+and once more after [its own changes to the gate](bugs/restart-with-one-gone.md#an-independent-review). No run showed its bug.
 
 | Case | What happened in every run | Change to the script |
 |---|---|---|

@@ -66,7 +66,7 @@ But they stop accidents: without them, one site that drops out of a repeated ste
 
 ## One deadline for every blocked retry
 
-Release 0.3.0 removed this deadline, because [it exposed sites](bug-retry-exemptions.md).
+Release 0.3.0 removed this deadline, because [it exposed sites](bugs/retry-exemptions.md).
 
 **The problem.** The charter's deadline first covered only sites that ignored an inquest into sabotage. An independent review stalled a study for good in two other ways: a site was in an opened and aborted sum, and then left, or
 stayed online and declined every retry. In the second case `status` named nobody. The deterministic simulation had shown the same stall in 1.3% of its runs, and we had excused it.

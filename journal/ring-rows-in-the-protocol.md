@@ -53,9 +53,9 @@ They break even at 1M, and begin at 1.5M, where they save a quarter for 0.6 more
 
 ## What went
 
-A sum that wraps is no longer repaired, and has no inquest. So a site keeps no update for an answer, and the ledger has no pardons, no lighter debts and no second rule for inviting. That ends [one known issue](bug-reboot-before-a-wrap.md). Logs of earlier releases keep their rules in the frozen crates.
+A sum that wraps is no longer repaired, and has no inquest. So a site keeps no update for an answer, and the ledger has no pardons, no lighter debts and no second rule for inviting. That ends [one known issue](bugs/reboot-before-a-wrap.md). Logs of earlier releases keep their rules in the frozen crates.
 
-**It has a price.** A site or an aggregator that spoils only narrow words is [no longer named](bug-spoiler-unnamed.md), and one that goes on costs two attempts where it cost one. Neither costs a training, and nothing wrong is saved.
+**It has a price.** A site or an aggregator that spoils only narrow words is [no longer named](bugs/spoiler-unnamed.md), and one that goes on costs two attempts where it cost one. Neither costs a training, and nothing wrong is saved.
 
 ## One pass: what we did not build
 

@@ -36,6 +36,6 @@ uploads are still coming. So an idle node adds no delay.
 **The fleet.** We first meant each machine to play alone and the records to be merged. But dropouts are exact fractions of each round's invited sites, and the runner already decides them over a pipe.
 So a host on another machine speaks the same lines over TCP, and there is one record from the start.
 
-**Since release 0.3.0** only replicas take uploads and strip ranges, because [nothing can check an aggregator's sums](bug-spoiled-sum.md).
+**Since release 0.3.0** only replicas take uploads and strip ranges, because [nothing can check an aggregator's sums](bugs/spoiled-sum.md).
 
 **Since release 0.4.0** [aggregators take uploads again](aggregators-take-uploads.md), because commitments check their sums.

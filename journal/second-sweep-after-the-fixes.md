@@ -16,8 +16,8 @@ At `e87f86a5`, `wardround sim --any` passed 294 of the worlds 200000 to 200074, 
 
 | World | Why it did not pass |
 |---|---|
-| 200640 | [A bug in the product](bug-false-proof-counted-once.md), which is fixed |
-| 200008, 200208, 200236 | [The open stall on few values](bug-few-values-stall.md), as in the older 182048 |
+| 200640 | [A bug in the product](bugs/false-proof-counted-once.md), which is fixed |
+| 200008, 200208, 200236 | [The open stall on few values](bugs/few-values-stall.md), as in the older 182048 |
 | 200022 | A region stayed offline until the attempt ended, and the wait for it used up the run's time. |
 | 200043 | A simulated cheat offered its upload to one aggregator, and never asked a replica. It had half of the weight, and we infer that the round was still waiting for it. The simulator is not mended. |
 | 200044 | A delay that began after some uploads found none to delay, as in 182164 and 191020. |
@@ -27,14 +27,14 @@ Of the older worlds, 180066, 182213, 182289 and 190200 passed one replay. In 180
 ## Faults while a cluster forms
 
 A new cluster [once did not form](overloaded-suite.md), and no seed had ever struck a node at that time. The script `troubled-founding` now does. Four of its first 500 seeds stalled: 78, 107, 110 and 353.
-In each, one founder had no log yet when another lost power. The first then looks as if it had lost its disk, so this is [the known wait for an operator](bug-power-loss-with-one-gone.md). All four finished once the script's operator gave `--trust-disk`. We later took that back, and [fixed the founding](bug-founder-without-a-log.md). The first failure had no loss of power, so it stays unexplained.
+In each, one founder had no log yet when another lost power. The first then looks as if it had lost its disk, so this is [the known wait for an operator](bugs/power-loss-with-one-gone.md). All four finished once the script's operator gave `--trust-disk`. We later took that back, and [fixed the founding](bugs/founder-without-a-log.md). The first failure had no loss of power, so it stays unexplained.
 
 ## Two tests that fail under load
 
 We played each scenario twelve times. `waiting_uploads` never sent an upload again. `cold_restarts` lost a round in three runs, at loads of about 380 and more.
 We read two of them. The last round's dropouts needed up to 1.3 s to hear their invitation, and the leader waits one second for their keys. That left 13 holders of 16, and six of those then dropped out.
 
-We built a wait of three seconds, for when only the dropouts' keys let the committee survive as many dropouts again. It lost no round in six runs, but the load had fallen to about 100, where the old code lost none either. It would add up to two seconds after a dropout in a small study. We did not adopt it until we had [better evidence](bug-dropouts-miss-the-committee.md).
+We built a wait of three seconds, for when only the dropouts' keys let the committee survive as many dropouts again. It lost no round in six runs, but the load had fallen to about 100, where the old code lost none either. It would add up to two seconds after a dropout in a small study. We did not adopt it until we had [better evidence](bugs/dropouts-miss-the-committee.md).
 
 ## Stricter checks
 
@@ -50,7 +50,7 @@ We built a wait of three seconds, for when only the dropouts' keys let the commi
 
 Three rules of the episodes were behind the product, and now allow more. A sum in which nobody moved may be opened. A lawful `cap_restored` may cost its round. A figure must be hidden if an earlier one of that model differs by one or two sites.
 
-Twelve episodes were played with the seed 57003. Under the new rules only `go-back-without-a-site` breaks one, by [a known leak](bug-waiver-shows-update.md).
+Twelve episodes were played with the seed 57003. Under the new rules only `go-back-without-a-site` breaks one, by [a known leak](bugs/waiver-shows-update.md).
 
 ## `make searches`
 

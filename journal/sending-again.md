@@ -2,7 +2,7 @@
 
 ## The problem
 
-Any aborted round threw every site's training away. A site that restarts [may not use its masks](bug-restored-masks.md), so in a study that needs all its sites, one reboot cost everybody their work. So did each repeat for the clipping bound or the encoding, and each spoiled sum. Fixed teams made the first case common, since a study of up to five sites is one team.
+Any aborted round threw every site's training away. A site that restarts [may not use its masks](bugs/restored-masks.md), so in a study that needs all its sites, one reboot cost everybody their work. So did each repeat for the clipping bound or the encoding, and each spoiled sum. Fixed teams made the first case common, since a study of up to five sites is one team.
 
 We had [turned the cure down](missing-sites.md#every-site-is-required), because "one update then goes under two seals". That was the wrong fear. A trainer with a fixed seed already sent the same update in a retry. What leaks is two sums that differ by one site, and keeping the updates makes that rarer.
 

@@ -1,14 +1,14 @@
 # Counting the rules on sick nodes
 
-**The problem.** [One fix](bug-three-late-replicas.md) had made the system weaker: followers that could not hear the leader no longer stepped aside. It also let one prompt peer be evidence enough against a node's links, so that a majority could step aside, which release 0.3.0 promised would never happen. We also wanted fewer rules than release 0.3.0 had.
+**The problem.** [One fix](bugs/three-late-replicas.md) had made the system weaker: followers that could not hear the leader no longer stepped aside. It also let one prompt peer be evidence enough against a node's links, so that a majority could step aside, which release 0.3.0 promised would never happen. We also wanted fewer rules than release 0.3.0 had.
 
 **What changed.**
 
 - The time for which a node has been out of touch with any leader counts as a lag of its links. During an election no node is prompt, so nobody steps aside for that.
-- So a follower that cannot hear the leader steps aside even if it misses no entry, which release 0.3.0 did not manage. That made [the shorter wait for an upload at a node that is not ready](bug-sick-leader-holds-a-round.md) needless, and it is gone.
+- So a follower that cannot hear the leader steps aside even if it misses no entry, which release 0.3.0 did not manage. That made [the shorter wait for an upload at a node that is not ready](bugs/sick-leader-holds-a-round.md) needless, and it is gone.
 - A node takes its peers' word for the majority's lag again. Without that, two slow nodes of five that each miss a prompt one excuse each other. It now always does, where release 0.3.0 asked whether it heard every peer.
 - One prompt peer is no longer evidence, so again only a minority steps aside. Instead, a leader whose broken links leave no prompt majority hands over to a prompt peer with more links. Among five replicas, that finds a good leader whenever three can all reach each other. If no three can, as when four reach only the fifth, the study may wait, as in release 0.3.0.
-- [A node that has just been paused](bug-upload-sent-again-under-load.md#a-healthy-node-stepped-aside-for-its-peers-pauses) does not count as working.
+- [A node that has just been paused](bugs/upload-sent-again-under-load.md#a-healthy-node-stepped-aside-for-its-peers-pauses) does not count as working.
 
 **The count.** A rule here is a condition of its own by which a node that half works is found, or is got round.
 

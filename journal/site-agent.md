@@ -35,7 +35,7 @@ Keeping the masked bytes on disk, so that a rebooted site need not withdraw, was
 - An upload waits for a silent node as long again as it has spent there, and then probes it. That is the ski-rental rule: never much worse than twice the better choice.
 - Before starting over elsewhere, an upload turns back once to the node that has its bytes, if other nodes failed too. Without that, an outage of the
   site's own link ends at a random node, and `an_upload_resumes_after_the_sites_own_link_was_down_however_long` fails.
-- Back-off is a 32nd of the time that the trouble has lasted (a quarter after a refusal, and at first always: see [bugs.md](bugs.md)), from 20 ms to 10 s. Doubling would add up to a whole election's length to each election.
+- Back-off is a 32nd of the time that the trouble has lasted (a quarter after a refusal, and at first always: see [bugs.md](bugs/first-bugs.md)), from 20 ms to 10 s. Doubling would add up to a whole election's length to each election.
 - Sites rank nodes by a hash and return to their first choice, or each failure would leave the load more uneven.
 
 These rules were later removed one at a time, and the backoff was replaced by a library's: see [failover.md](failover.md).

@@ -11,7 +11,7 @@ Below, U is the float32 size of the trained tensors.
 | Frozen tensors | In both processes' memory, and sent to the trainer in each round | One file at each end, sent to a trainer once |
 | The package's copy | The file, `task.weights`, and bfloat16 widened | A nameless file. `task.weights` maps it, and takes memory where it is changed |
 | The differences | All at once in Python, and again in the agent | Made 4 MB at a time. The agent holds them once |
-| The masked words | One buffer, of [up to 11 U](bug-plan-fills-memory.md) | Two windows of 8 MiB, and the spool |
+| The masked words | One buffer, of [up to 11 U](bugs/plan-fills-memory.md) | Two windows of 8 MiB, and the spool |
 | The prover's first fold | Kept up to 256 MiB | Kept up to 128 MiB, and otherwise made again |
 
 Anything of up to 8 MiB stays in the agent's memory, and up to 16 MiB in the package's, so a small study pays for no further file. At first a small download still went through other threads. An early poll then said `fetching` or `training` by chance, and the test that compares the polls of different trainers failed 8 times in 20. Where a disk lacks room, the model goes to memory and the words are masked again as they are sent.
@@ -74,7 +74,7 @@ With a load of 180 it was 6% to 13%. We have no figure from an idle machine. The
 | Old test | Its replacement | Why |
 |---|---|---|
 | `no_plan_has_a_site_hold_words_of_more_than_three_times_its_model`, an expected failure on the words' length | The same name in `word_memory.rs`, on the process's peak memory | The words are as long as before, and are no longer held. |
-| `a_tensor_is_read_as_often_whether_or_not_it_moved`, an expected failure | The same, as an ordinary test | [The bug](bug-masking-time.md) is fixed. |
+| `a_tensor_is_read_as_often_whether_or_not_it_moved`, an expected failure | The same, as an ordinary test | [The bug](bugs/masking-time.md) is fixed. |
 | The agent's `proofs` tests slowed the second blocking job after signing. | They slow the first. | That job is the proof. The words are now stored before they are signed. |
 | Three tests in the agent's `rounds` damaged one or both of two copies of the memory. | They damage each, or all, of four. | There are four copies. |
 | `the_state_folder_never_holds_an_update_…` limited the folder's bytes. | The same limits, less the memory's second pair, which it checks to equal the first | The same. |

@@ -10,7 +10,7 @@ It tries seven kinds of study, with counts chosen near the least cell. The last 
 | Rule | Of 18,449 small cells, these follow |
 |---|---|
 | Leave out each number below 5 | 16,895 |
-| The rules in `docs/metrics.md` | 1, which is [an open bug](bug-hidden-count-follows.md) |
+| The rules in `docs/metrics.md` | 1, which is [an open bug](bugs/hidden-count-follows.md) |
 
 The same census now logs no count below 5. It keeps all 76 means and variances, and 86% of the values are in bins that are shown (89% with 20 bins). It lost a table of 39 flags, and a sum of 6 by a chance match.
 The rules take about 20 ms for 78 histograms of 200 cells, and 50 ms for the largest that a charter allows, in a test build on a busy machine.

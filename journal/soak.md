@@ -53,7 +53,7 @@ We believe that the saboteur's conviction aborted another study's sealed round, 
 | Open files when no node dies | 596 to 647 | 585 to 640 | 568 to 626 | 522 to 610 |
 
 A node that dies every 15 s cannot show a leak. So the last two rows are from a run of `3f2ed1fa` without the deaths, which passed, in the test build on a busy machine. Its large study saved 12 versions and ended halfway.
-Memory rose while that study ran, and then stayed within 10 MB over 5,000 small versions. We have not shown that it levels off over hundreds of large versions, and this is too coarse to show [the 37 bytes that each version adds to the ledger](bug-memory-grows.md).
+Memory rose while that study ran, and then stayed within 10 MB over 5,000 small versions. We have not shown that it levels off over hundreds of large versions, and this is too coarse to show [the 37 bytes that each version adds to the ledger](bugs/memory-grows.md).
 
 An earlier run with the deaths, on a machine with up to 260 runnable processes, also saved all its versions. There a death cost 1.4 s in the median and 14.3 s at worst.
 

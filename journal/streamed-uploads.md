@@ -2,7 +2,7 @@
 
 ## The problem
 
-A node held every upload and every batch as one buffer. It always had room for two uploads, and its batches could overdraw its budget, so [one hostile site could exhaust its memory](bug-repeats-on-purpose.md).
+A node held every upload and every batch as one buffer. It always had room for two uploads, and its batches could overdraw its budget, so [one hostile site could exhaust its memory](bugs/repeats-on-purpose.md).
 A large upload was added, hashed, copied and synced only after its last byte. A restart lost all uploads under way, and a broken copy between nodes began again.
 
 ## The design

@@ -12,14 +12,14 @@ All of this ran in test builds, on five cores of a machine with a load of 50 to 
 | `1b1adc53`, with the first mend below | 2000102000 to 2000102299, and 100 from each of 402100, 1402200 and 1000402000 | 600 | 2000102065 |
 
 - **2000101150 was the simulation's mistake.** A study that had clipped a site went back, and asked for the waiver that names every site, as the runbook says. The simulated root did not sign. It now does, if the log shows a clipped version, and the same run then finishes.
-- **2000102065 was mended later.** A step of three sites fixed a bound. After going back, every other set exceeded it, and each round was repeated as `bounds_fixed`. That is [the wait for grown updates](bug-grown-updates-wait.md), which so also follows going back. `status` now asks for the waiver that ends it, and the seed passes.
+- **2000102065 was mended later.** A step of three sites fixed a bound. After going back, every other set exceeded it, and each round was repeated as `bounds_fixed`. That is [the wait for grown updates](bugs/grown-updates-wait.md), which so also follows going back. `status` now asks for the waiver that ends it, and the seed passes.
 
 | Code | `wardround sim --any` | Passed | Did not pass |
 |---|---|---|---|
 | `c1c7f6c1` | 190000 to 190036, 190200 to 190229, and 190400 to 190425 | 92 | 190200 |
 | `1b1adc53` | 191000 to 191026 | 26 | 191020 |
 
-Both failed only because one event was never played. Of [the older worlds that fail](long-runs.md), 182164 and 182289 still skip an event, and 182048 still [stalls on few values](bug-few-values-stall.md). We did not replay the four that move most clocks.
+Both failed only because one event was never played. Of [the older worlds that fail](long-runs.md), 182164 and 182289 still skip an event, and 182048 still [stalls on few values](bugs/few-values-stall.md). We did not replay the four that move most clocks.
 
 ## The soak test
 
@@ -33,17 +33,17 @@ Each line ran once at `c1c7f6c1`. The liveness searches, the three model checks,
 
 | Histories | Promise | Seed | Cause |
 |---|---|---|---|
-| 5 upgraded, 2 operated | The study goes on | 517, 1831 | [A stall in the product](bug-waived-sites-too-idle.md), which is fixed |
-| 2 operated | Named sums keep their sites | 740 | [A leak](bug-kept-sites-of-another-sum.md), which is fixed |
+| 5 upgraded, 2 operated | The study goes on | 517, 1831 | [A stall in the product](bugs/waived-sites-too-idle.md), which is fixed |
+| 2 operated | Named sums keep their sites | 740 | [A leak](bugs/kept-sites-of-another-sum.md), which is fixed |
 | 2 operated, and 1 | The best version is right, and is kept | 983, 1271 | The checker counted a shown site among those of a pooled figure. Both seeds pass since it leaves those out |
 
-A later run of that line found [a verifier that rejected two honest logs](bug-scored-set-fails-the-audit.md), which is fixed. The line still failed. The attacker reported 12 of the 3,000 histories in which going back halves the learning rate, and seed 1271 had the wrong best version again. The rule was right in that seed, and the checker still counted the shown site. It now leaves that site out, and the seed has a test of its own.
-Ten of the twelve were the attacker's mistake. It measured each update by its own largest size, and so overrated a site that first took part after the rate had fallen. It now allows for the rate. We traced one of the other two, which was [a leak](bug-waiver-uncovers-two-others.md) that is now fixed.
+A later run of that line found [a verifier that rejected two honest logs](bugs/scored-set-fails-the-audit.md), which is fixed. The line still failed. The attacker reported 12 of the 3,000 histories in which going back halves the learning rate, and seed 1271 had the wrong best version again. The rule was right in that seed, and the checker still counted the shown site. It now leaves that site out, and the seed has a test of its own.
+Ten of the twelve were the attacker's mistake. It measured each update by its own largest size, and so overrated a site that first took part after the rate had fallen. It now allows for the rate. We traced one of the other two, which was [a leak](bugs/waiver-uncovers-two-others.md) that is now fixed.
 
 ## The runbook
 
 `make pytest/runbook` takes its commands from the manual's pages, and follows their steps on real processes. A further test fails if a section with steps or commands is not played.
-It found that [a paused study hid its waiver](bug-paused-study-hides-its-waiver.md), and that the table of aborts lacked the reason `operator`. "VersionSpoiled" is not played, and "SitesShutOut" only by the episode `reinstating`, since both need a site that cheats.
+It found that [a paused study hid its waiver](bugs/paused-study-hides-its-waiver.md), and that the table of aborts lacked the reason `operator`. "VersionSpoiled" is not played, and "SitesShutOut" only by the episode `reinstating`, since both need a site that cheats.
 
 ## The check of the promises
 
@@ -59,7 +59,7 @@ Its courier still spoke protocol 8, so no episode with a hand-made request could
 | A test could take the port of a node that was down. | The ports are claimed as the tests claim theirs. |
 
 Each new rule noticed its spoiled record. We played 50 of the 109 episodes with the seed 57002, most of them at `c1c7f6c1`, and 44 broke no rule in their last run.
-The others showed known issues: `backup-and-restore` and `restore-twice` [withdraw versions](bug-every-copy-lost.md), `retry-deadline` and `archive-and-go-back` [wait for the root](bug-retry-waits-for-root.md), `two-disks-lost` waits for an operator, and `false-words` [benched an honest neighbour](bug-honest-neighbour-benched.md).
+The others showed known issues: `backup-and-restore` and `restore-twice` [withdraw versions](bugs/every-copy-lost.md), `retry-deadline` and `archive-and-go-back` [wait for the root](bugs/retry-waits-for-root.md), `two-disks-lost` waits for an operator, and `false-words` [benched an honest neighbour](bugs/honest-neighbour-benched.md).
 
 Seven episodes first failed by our own mistakes. The rules expected neither the repeat of round 1 in `features-together` nor the return of the site in `reinstating`. Two episodes expected the wrong message at an exit. `wrong-folder` founded a second cluster with used kits, and we started two episodes twice in one folder.
 

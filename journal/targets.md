@@ -68,7 +68,7 @@ Step 8 has the newest run of 100,000 seeds, which was also a target of this step
 
 | Target | Verdict | Figure | Command | Commit |
 |---|---|---|---|---|
-| `real_rush`: 0.85 of the training kept, 0.75 in round 1, and no version over 630 s | Met in one run | [0.860, 0.841, and 608, 610 and 619 s](benchmark-runs.md#at-real-speed). [Three runs of `e67cded`](time-box.md#the-results) met it too. Since then, [a leader's death can lengthen a round by 74 s](bug-punctual-site-left-out.md), which we have not timed | A fleet, with `bench/leader_dies.py` | `7dc2ca0` |
+| `real_rush`: 0.85 of the training kept, 0.75 in round 1, and no version over 630 s | Met in one run | [0.860, 0.841, and 608, 610 and 619 s](benchmark-runs.md#at-real-speed). [Three runs of `e67cded`](time-box.md#the-results) met it too. Since then, [a leader's death can lengthen a round by 74 s](bugs/punctual-site-left-out.md), which we have not timed | A fleet, with `bench/leader_dies.py` | `7dc2ca0` |
 | `real_rush`: every region is counted at 0.9 of the best | Met in one run | 0.92 | The same | `7dc2ca0` |
 | `real_rush`: the leader's death changes neither who is counted nor when the round closes | **Missed for the time** | All 273 sites that did not drop were counted, but that round took 9 to 10 s longer. The run also had **three elections that no fault explains** | The same | `7dc2ca0` |
 | `big_hospitals`: 0.9 of the records counted, and each of the three largest hospitals in 0.8 of the rounds, within 90 s | Met | 0.977, and 0.92 to 1, in 84.7 to 85.6 s | `sim big_hospitals` | `7dc2ca0` |
@@ -81,7 +81,7 @@ Step 8 has the newest run of 100,000 seeds, which was also a target of this step
 | `larkspur`: at most 1.2 when rounds close at the quorum | **Missed** | 1.40, 1.35, 1.35 | The same with `--set inclusion=0` | `7dc2ca0` |
 | `time_boxed`: 0.9 of the versions an hour at `7d6f251`, no lower a product of that and the records counted, and no region counted less | **Missed** | 0.83 and 0.77 of the rate. The product was 764 and 711, and 830 to 909 for `7d6f251` on another day. No region was counted less. A third pair was spoilt by other work | `sim time_boxed` | `7dc2ca0` |
 | `long_tail`: the same | **Narrowly missed** | 0.92, 0.86 and 0.89 of the rate. The product was 193, 192, 198, and 182 to 211 for `7d6f251` on another day. Rural sites were counted at 0.63 to 0.64, against 0.64 to 0.65 | `sim long_tail` | `7dc2ca0` |
-| No stall of over 2 s when the leader dies, even if it restarts at once | Met | [1.0 s at the median, and 1.6 s at most](bugs.md#a-leader-that-restarted-at-once-stalled-a-round-for-over-3-s), in 252 deaths | `sim leader_deaths`, `leader_restarts` | `48564ea` |
+| No stall of over 2 s when the leader dies, even if it restarts at once | Met | [1.0 s at the median, and 1.6 s at most](bugs/first-bugs.md#a-leader-that-restarted-at-once-stalled-a-round-for-over-3-s), in 252 deaths | `sim leader_deaths`, `leader_restarts` | `48564ea` |
 | Report the accuracy of two studies whose largest hospitals are slow | Reported | [0.975 and 0.747](closing-rule.md#the-second-rule-the-time-box-is-a-promise), where plain averaging gives 0.983 and 0.747 | The review's program is not in the repository | `a02eb1e` |
 | Report the time to an AUROC of 0.83 on real records | Reported. **It hardly moved** | [633 to 657 s](time-box.md#on-real-records), against 645 to 751 s at `7d6f251` | `python examples/sepsis/time_box.py`, with the options at that link | `cc0ab36` |
 
@@ -100,7 +100,7 @@ A figure that begins with a ratio compares the medians of three runs with those 
 | 10,000 sites on three 8-core nodes, with the leader killed: 1.25 times the ideal, and no other election | Met in one run | [1.07, and no other election](thousands-of-sites.md#ten-thousand-sites-on-separate-machines) | A fleet, with `ten_thousand.toml` | Just before `37b43d4` |
 | 3,000 sites and 20M parameters on three 4-core nodes: no election, and 2 GB on a node | **Missed** | [One election and 2.4 GB](large-uploads.md#three-thousand-sites). After a mend, an unfinished run had three elections and 2.2 GB | A fleet, with `many_sites.toml` | `2262209`, `4b1b4ed` |
 | Twenty small studies beside a full-size one, with faults: each within 1.25 times its ideal | Met in one run | [0.99 to 1.05](fleet-runs.md#twenty-studies) | A fleet, with `twenty_studies.toml` | `aa80e65` |
-| Twelve nodes carry three times the bytes a second of three | **Missed** | [2.6 times](large-uploads.md#twelve-nodes-against-three), before aggregators [stopped taking uploads](bug-spoiled-sum.md) | A fleet, with `flat_out.toml` | `2262209` |
+| Twelve nodes carry three times the bytes a second of three | **Missed** | [2.6 times](large-uploads.md#twelve-nodes-against-three), before aggregators [stopped taking uploads](bugs/spoiled-sum.md) | A fleet, with `flat_out.toml` | `2262209` |
 
 ## Step 6: differential privacy that the sites enforce
 
@@ -137,8 +137,8 @@ A figure that begins with a ratio compares the medians of three runs with those 
 | Every promise holds in an independent record of real clients, while nodes fail | Met, after one mend | [Ten runs with 253 faults and 3,030 versions](promise-check.md#the-third-check) passed every rule. Two rules had been loosened after earlier runs, and one earlier run missed its limit on progress | `python bench/promises/run.py local DIR --seed 11 --faults 28 --disk-images` | `7dc2ca0`, and its mends |
 | 100,000 seeds of the deterministic simulation pass | **Missed** | [Three failed](long-runs.md#the-sweeps-of-release-020): one split the log after a change of replicas, and two were faults of the simulation. After their mends, one of 42,750 more failed, and is mended too | `wardround-dst --seeds 6000000..6100000` | `7dc2ca0` |
 | 500 fresh random worlds have no wrong average, and only documented stalls | No wrong average | [493 passed](long-runs.md#the-sweeps-of-release-020). Five drew an event that was never played, and **two did not finish** | `wardround sim --any N`, for 100000 to 100499 | `7dc2ca0` |
-| Memory and open files stay flat over 3,000 versions | **Missed** | [A node's memory seemed to level off near 100 MB](long-runs.md#the-sweeps-of-release-020), but it [grows by a few kB a version](bug-memory-grows.md). Its open files rose from 98 to 125, as revoked sites kept calling | `sim whole_study` | `7dc2ca0` |
+| Memory and open files stay flat over 3,000 versions | **Missed** | [A node's memory seemed to level off near 100 MB](long-runs.md#the-sweeps-of-release-020), but it [grows by a few kB a version](bugs/memory-grows.md). Its open files rose from 98 to 125, as revoked sites kept calling | `sim whole_study` | `7dc2ca0` |
 | One more attack on privacy | Done | [Two faults were mended](last-attack.md), and further limits are documented | `test agent terms::` | `31093c8`, `3a3d1d5` |
 | Measure steps 2, 4 and 5 again, three runs each, in turn with `875819e` and the first version | **Partly done** | [Four scenarios](benchmark-runs.md#release-020) ran in turn with both. The rows above with another commit were not repeated, and `real_rush` ran once |  | `7dc2ca0` |
 | `make demo` works from a fresh clone | Met | 4 min 15 s, most of it the build | `make demo` | `7dc2ca0` |
-| `make test` takes under 20 minutes on 32 cores, and passes on 2 | Met, but one test can fail at random | It passed from a fresh clone in 19 minutes, on a machine that was very busy with other work. In the next run [three tests failed](bugs.md#three-tests-that-failed-just-before-the-release), and two causes are mended. The last run took 10 minutes with a warm build, and [two other tests needed changes](changed-tests.md#a-path-that-only-a-bug-let-the-random-seeds-reach), after which they passed. Each of the 75 suites passed on two cores, in 65 minutes together without the build | `make test` | `ca712ec`, `551a011` |
+| `make test` takes under 20 minutes on 32 cores, and passes on 2 | Met, but one test can fail at random | It passed from a fresh clone in 19 minutes, on a machine that was very busy with other work. In the next run [three tests failed](bugs/first-bugs.md#three-tests-that-failed-just-before-the-release), and two causes are mended. The last run took 10 minutes with a warm build, and [two other tests needed changes](changed-tests.md#a-path-that-only-a-bug-let-the-random-seeds-reach), after which they passed. Each of the 75 suites passed on two cores, in 65 minutes together without the build | `make test` | `ca712ec`, `551a011` |

@@ -33,7 +33,7 @@ A lock on the file's description tells whether any array or fork still maps it. 
 
 **The survey** of a float32 tensor takes 1.5 ns a value in the cache with AVX-512, where it took 2.2, and 3.9 with AVX2, where it took 4.4. We had expected its kernels to explain the 5.9 ns of [an earlier profile](turning.md).
 They explain under half. The rest is reading both tensors as float64, with a system call for each 16 kB of the model, which is now one for each 64 kB.
-It is not near the memory's speed of about 0.3 ns. Stopping at the first misfit would get there, but [its time would show which values moved](bug-masking-time.md). Float32 lanes might halve it, but would not give quite the same results.
+It is not near the memory's speed of about 0.3 ns. Stopping at the first misfit would get there, but [its time would show which values moved](bugs/masking-time.md). Float32 lanes might halve it, but would not give quite the same results.
 
 **Each tensor's peak is found once,** on all cores, and serves three checks. All checks between the submit and the encoding take 0.05 s at 250M.
 
@@ -58,12 +58,12 @@ It is not near the memory's speed of about 0.3 ns. Stopping at the first misfit 
 The worst gaps were many tensors and half precision. With many tensors, the time went into asking NumPy for the names of types, and into a system call for each tensor. Threads made that worse, so a piece of many small tensors stays on one.
 Other ranks still get the model through Python's encrypted sockets, which takes 0.35 s of the 0.67.
 
-**With differential privacy a round took 9 s before and after,** and an agent about 27 CPU-seconds for 4.7M values. [The sampler](privacy.md#the-sampler) is most of that by its known cost, and we write no sampler of our own. [Its memory](bug-noise-needs-memory.md) is unchanged.
+**With differential privacy a round took 9 s before and after,** and an agent about 27 CPU-seconds for 4.7M values. [The sampler](privacy.md#the-sampler) is most of that by its known cost, and we write no sampler of our own. [Its memory](bugs/noise-needs-memory.md) is unchanged.
 
 ## What went wrong
 
 **Making the update's room on the receiving thread** took an agent with 20,000 tensors from 466 MB to between 650 and 730. Each round's update went to another of glibc's heaps, and the last one's stayed. It is now made on one thread, and the agent takes 438 MB.
-Sharing 250,000 tiny tensors among threads likewise raised 302 MB to 344. Those stay on one thread, and take 298 MB, so [that bug](bug-many-tensors.md) is as it was.
+Sharing 250,000 tiny tensors among threads likewise raised 302 MB to 344. Those stay on one thread, and take 298 MB, so [that bug](bugs/many-tensors.md) is as it was.
 
 ## What sending again costs
 

@@ -31,7 +31,7 @@ So a handshake has a grace period, during which newcomers wait in the kernel's b
 
 Our first guess, half a second, looked fine until it ran on two cores. The larger pool is affordable because the read buffer now comes after the
 handshake. What remains: a flood that holds more than about 2,000 new silent connections a second fills the backlog, and members' new connections
-then wait in it. Established ones are untouched. [That was mended later](bug-silent-sockets.md) for a flood from a few addresses.
+then wait in it. Established ones are untouched. [That was mended later](bugs/silent-sockets.md) for a flood from a few addresses.
 
 **Lingering.** A node refuses an upload without reading it. Closing then resets the connection, and the sender may see "broken pipe"
 instead of the verdict, and retry. So the server drains up to 32 MiB, for up to 5 s. The test of this passed *without* the drain until we

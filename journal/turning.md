@@ -81,10 +81,10 @@ The step from the saved state does keep the precision. A fall to 0.06 needs a me
 
 **An optimizer that magnifies errors about a thousandfold,** such as FedAdam with `beta2` = 0 and `tau` = 1e-6, can need more digits than the kept float32 has. We first answered that with ever finer units, and every few versions went wide for nothing. Now the tensor is named. In our test its error was still within `precision`.
 
-**A second reading,** of this entry and not of the code, would take neither of the first two as it stands. Today's gap is [a known issue](bug-cancelled-momentum.md), and turned pieces miss the promise at a tenth of the cancellation, so optimizers with a state should get the four bits.
+**A second reading,** of this entry and not of the code, would take neither of the first two as it stands. Today's gap is [a known issue](bugs/cancelled-momentum.md), and turned pieces miss the promise at a tenth of the cancellation, so optimizers with a state should get the four bits.
 An unresolved step is outside today's promise only where its error is below the tensor's floor, which a tensor with a weight of zero hardly has. It needs a new exception in the manual, and the tensor's name in the `saved` line.
 
-**[The room for rounding](bug-rounding-room.md)** grows with the coarser units. We did not measure it.
+**[The room for rounding](bugs/rounding-room.md)** grows with the coarser units. We did not measure it.
 
 ## Speed
 
@@ -133,7 +133,7 @@ The test vectors are the same with AVX-512, and under emulation with AVX2, SSE4.
 | An idle piece has no words | Only if its tensor has never moved | With three heads whose owners took turns, 18 of 30 versions were sent twice. With the last levels kept, at most 2 are. |
 | An optimizer with a state takes 1 or 2 more bits | It takes 4 more, of which the first covers its usual need | The second reading asked for that. FedAvgM now keeps the precision when a mean leaves a hundredth of the velocity, which missed it 6.4-fold. Ten sites send 22 bits under FedAvgM and 23 under FedAdam, so those gain little over release 0.5.0. |
 
-We found no sound way to close [the cancelled momentum](bug-cancelled-momentum.md). Nobody knows the errors that the state holds, and a bound on them could only name the tensor.
+We found no sound way to close [the cancelled momentum](bugs/cancelled-momentum.md). Nobody knows the errors that the state holds, and a bound on them could only name the tensor.
 
 ### Waiting for samples is not cheap
 
@@ -176,7 +176,7 @@ On a busy machine, `encoding_costs` took these nanoseconds for each of 20M value
 
 - **Second uploads are more common.** The headroom of 11 absorbed a tenfold change, and now one of over twofold misses. The [changed tests](changed-tests.md#turned-pieces) have the counts. None costs a training, unless a site of the first sum has restarted meanwhile and the quorum needs it.
 - **Some steps are named as unresolved that release 0.5.0 resolved:** a float64 step of 1e-50 in a large tensor, and FedAdam with a `tau` of 1e-9 on float32, which errs by 3.5 times `precision`. Sending such a tensor unturned would mend both, but the sites no longer have it, so it would cost a training.
-- **[The room for rounding](bug-rounding-room.md) is larger.** At the default `precision`, a site with a 270th of the weight can now prove 1.01 times its share, and not 1.05 times.
+- **[The room for rounding](bugs/rounding-room.md) is larger.** At the default `precision`, a site with a 270th of the weight can now prove 1.01 times its share, and not 1.05 times.
 
 ### Faults on the way
 

@@ -1,6 +1,6 @@
 # The sites vote on the best version
 
-**The problem.** The best version was chosen by pooled figures, which gave three open bugs. [The figures came from different sites](bug-best-of-other-sites.md), [some were hidden](bug-best-is-hidden.md), and [one site could set them at will](bug-false-figure-picks-the-best.md).
+**The problem.** The best version was chosen by pooled figures, which gave three open bugs. [The figures came from different sites](bugs/best-of-other-sites.md), [some were hidden](bugs/best-is-hidden.md), and [one site could set them at will](bugs/false-figure-picks-the-best.md).
 `panel.rs` spent 300 lines on guessing how two sets of sites compare. Each bug's page argued that no fix exists, but showed only that no rule on pooled figures can be right.
 
 ## The trial

@@ -9,13 +9,13 @@ An independent review of release 0.4.0 listed these as K89 to K102. This is wher
 | K91 | Seed 601473 failed. | **Mended.** The seed is in `make test`. |
 | K92 | Random worlds failed. | **Partly mended.** See below. |
 | K93 | `large-site-leaves-a-retry` had a wrong rule. | **Mended.** It passed again under load, as did `hung-trainer`, `heavy-sites` and `quick-rounds-of-five`, once each. |
-| K94 | Two tests failed under load. | **`cold_restarts` is [fixed in the product](bug-dropouts-miss-the-committee.md).** The test of an upload that waits whole has not failed again, but [a starved machine can still fail it](bug-upload-sent-again-under-load.md). |
+| K94 | Two tests failed under load. | **`cold_restarts` is [fixed in the product](bugs/dropouts-miss-the-committee.md).** The test of an upload that waits whole has not failed again, but [a starved machine can still fail it](bugs/upload-sent-again-under-load.md). |
 | K95 | Five failures had no cause. | **Still unexplained.** [Faults while a cluster forms](second-sweep-after-the-fixes.md#faults-while-a-cluster-forms) showed only a known wait. We did not repeat the three large runs. |
 | K96 | Some rules were loosened after they failed. | **Partly mended.** [The rules for voidings and waivers](second-sweep-after-the-fixes.md#stricter-checks) are stricter. The other excuses stay. |
 | K97 | A site could gain 0.7 clips in place of 0.1. | **Restored in `make searches`,** by `a_site_that_chooses_its_rounds_gains_nothing_in_longer_runs`. It takes 49 times the rounds, so `make test` keeps the wider limit. |
-| K98 | The encoding's and the inquest's tests were weaker. | **Partly mended.** The three suites have their long tensors again, and the accuracy test allows one wait. [The outlier's repeat](bug-needless-repeats.md) is open. Silence still [costs two rounds](blame.md). |
-| K99 | Cover was lost. | **Restored where it applies.** See below. The two limits on size stay, and so does [the lack of a rolling upgrade](bug-no-rolling-upgrade.md). |
-| K100 | The checker did not forbid lopsided differences. | **[Mended](bug-terms-differ.md).** |
+| K98 | The encoding's and the inquest's tests were weaker. | **Partly mended.** The three suites have their long tensors again, and the accuracy test allows one wait. [The outlier's repeat](bugs/needless-repeats.md) is open. Silence still [costs two rounds](blame.md). |
+| K99 | Cover was lost. | **Restored where it applies.** See below. The two limits on size stay, and so does [the lack of a rolling upgrade](bugs/no-rolling-upgrade.md). |
+| K100 | The checker did not forbid lopsided differences. | **[Mended](bugs/terms-differ.md).** |
 | K101 | Some paths had no test. | **Partly mended.** An aggregator's false proof, the jobs of ended rounds, slow readers and the missed planted bug have tests. We did not run `make safeguards` or `scripts/planted-bugs`, or review the deleted tests again. |
 | K102 | Searches were ignored. | They are in [`make searches`](sweeps-after-the-fixes.md#make-searches), whose first line failed when it last ran. |
 

@@ -1,12 +1,12 @@
 # Lowering the cap on weights, so that unequal hospitals are all counted
 
-**The problem.** [No sum is opened](bug-one-site-sum.md) in which one site has nine tenths of the weight, not counting the second heaviest. Two reviews of 0.3.0 found that ordinary consortia break this rule.
+**The problem.** [No sum is opened](bugs/one-site-sum.md) in which one site has nine tenths of the weight, not counting the second heaviest. Two reviews of 0.3.0 found that ordinary consortia break this rule.
 Hospitals of 5,000, 3,000 and 500 records never saved a version, and nor would 32% of three-site consortia. With 18,000, 4,000, 800, 600 and 400, each version cost four aborted rounds and then had 24% of the records.
 
 | Option | Result |
 |---|---|
-| [Leave the heavy site out](bug-heavy-site-sits-out.md), as 0.3.0 did | It needs a quorum without that site, and took four reviews to make safe against false weights. An honest site could still miss a version |
-| [Say so before anyone trains](bug-unequal-weights.md) | No training is wasted, but the root must sign a new study |
+| [Leave the heavy site out](bugs/heavy-site-sits-out.md), as 0.3.0 did | It needs a quorum without that site, and took four reviews to make safe against false weights. An honest site could still miss a version |
+| [Say so before anyone trains](bugs/unequal-weights.md) | No training is wasted, but the root must sign a new study |
 | Take the highest cap that passes the rule | A review of the design ran it: weights of 4,000, 3, 3 and 3 get a cap of 53, and the step has a cosine of 0.995 with the heavy site's update. Among five sites, 86% of single dropouts break the rule again |
 | Choose a cap for each round | In the same review, a false weight that moved the cap between versions gave cosines of 0.92 to 0.996 |
 | **Take the third heaviest weight, for good** | There, a cosine of 0.50, and 0.7% of dropouts break the rule |

@@ -27,7 +27,7 @@ def _check_cheats(check: Check) -> None:
             check.require("proofs.false_one_costs_no_round", "saved" in current.times, row)
         else:
             check.require("proofs.false_words_not_saved", "saved" not in current.times, row)
-            # Narrow words that fail their check name nobody. See journal/bug-spoiler-unnamed.md.
+            # Narrow words that fail their check name nobody. See journal/bugs/spoiler-unnamed.md.
             failed = {"study": row["study"], "round": row["round"], "cause": "failed_check"}
             if not any(failed.items() <= line.items() for line in check.lines):
                 check.require("proofs.spoiler_is_named", convictions or _lines(check, "suspended", site), row)

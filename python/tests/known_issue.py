@@ -8,8 +8,8 @@ class PromiseBroken(Exception):
 
 
 def known_issue(name: str) -> pytest.MarkDecorator:
-    """Marks a test of the bug in `journal/bug-NAME.md`. The run fails once the test passes."""
-    return pytest.mark.xfail(raises=PromiseBroken, strict=True, reason=f"journal/bug-{name}.md")
+    """Marks a test of the bug in `journal/bugs/NAME.md`. The run fails once the test passes."""
+    return pytest.mark.xfail(raises=PromiseBroken, strict=True, reason=f"journal/bugs/{name}.md")
 
 
 def promise(is_kept: object, otherwise: str) -> None:

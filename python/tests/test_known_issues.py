@@ -37,7 +37,7 @@ def listed() -> set[str]:
     """The README's known issues, without the few that have no test yet."""
     issues = (ROOT / "README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
     issues = issues.partition("\n### Not yet shown by a test\n")[0]
-    return set(re.findall(r"]\(journal/bug-([\w-]+)\.md[#)]", issues))
+    return set(re.findall(r"]\(journal/bugs/([\w-]+)\.md[#)]", issues))
 
 
 def test_the_documents_list_each_bug_that_has_a_marked_test():
@@ -46,11 +46,11 @@ def test_the_documents_list_each_bug_that_has_a_marked_test():
 
 def test_each_bug_that_the_documents_list_has_a_marked_test_and_a_journal_entry():
     assert listed() - marked() == set()
-    assert [name for name in listed() if not (ROOT / f"journal/bug-{name}.md").exists()] == []
+    assert [name for name in listed() if not (ROOT / f"journal/bugs/{name}.md").exists()] == []
 
 
 def test_the_promises_point_only_to_bugs_that_are_still_open():
-    cited = re.findall(r"journal/bug-([\w-]+)\.md", (ROOT / "docs/promises.md").read_text())
+    cited = re.findall(r"journal/bugs/([\w-]+)\.md", (ROOT / "docs/promises.md").read_text())
     assert set(cited) - marked() == set()
 
 

@@ -3,6 +3,7 @@
 import re
 from pathlib import Path
 
+import pytest
 from agent import ROOT
 
 FOLDERS = ("bench", "crates", "deploy", "docs", "examples", "journal", "spec", "testing")
@@ -26,8 +27,9 @@ def test_every_link_within_the_repository_resolves():
     assert [f"{path}: {link}" for path, link in links if not leads_somewhere(path, link)] == []
 
 
-def test_the_journals_index_names_every_entry():
-    index = ROOT / "journal/README.md"
+@pytest.mark.parametrize("folder", ["journal", "journal/bugs"])
+def test_the_journals_index_names_every_entry(folder):
+    index = ROOT / folder / "README.md"
     entries = [entry.name for entry in index.parent.glob("*.md") if entry != index]
     assert [name for name in entries if f"]({name})" not in index.read_text()] == []
 

@@ -1,4 +1,4 @@
-"""Open bugs that a study's trainers meet. `journal/bug-NAME.md` has the cause of each."""
+"""Open bugs that a study's trainers meet. `journal/bugs/NAME.md` has the cause of each."""
 
 import numpy as np
 

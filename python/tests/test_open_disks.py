@@ -1,4 +1,4 @@
-"""Open bugs with replicas and their disks. `journal/bug-NAME.md` has the cause of each."""
+"""Open bugs with replicas and their disks. `journal/bugs/NAME.md` has the cause of each."""
 
 from alliance import NODES
 from cluster import wait_for

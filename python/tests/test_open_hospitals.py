@@ -1,4 +1,4 @@
-"""Open bugs at a hospital's own machine. `journal/bug-NAME.md` has the cause of each."""
+"""Open bugs at a hospital's own machine. `journal/bugs/NAME.md` has the cause of each."""
 
 import shutil
 import socket

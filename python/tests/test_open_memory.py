@@ -1,4 +1,4 @@
-"""Open bugs by which a program passes its bound on memory. `journal/bug-NAME.md` has the cause of each."""
+"""Open bugs by which a program passes its bound on memory. `journal/bugs/NAME.md` has the cause of each."""
 
 import re
 from pathlib import Path

@@ -1,4 +1,4 @@
-"""Open bugs in what a node keeps, and in what a study waits for. `journal/bug-NAME.md` has each cause."""
+"""Open bugs in what a node keeps, and in what a study waits for. `journal/bugs/NAME.md` has each cause."""
 
 import contextlib
 

@@ -1,4 +1,4 @@
-"""Open bugs that spoil a saved step. `journal/bug-NAME.md` has the cause of each."""
+"""Open bugs that spoil a saved step. `journal/bugs/NAME.md` has the cause of each."""
 
 import numpy as np
 

@@ -1,4 +1,4 @@
-"""Open bugs by which honest sums show one site's update. `journal/bug-NAME.md` has the cause of each."""
+"""Open bugs by which honest sums show one site's update. `journal/bugs/NAME.md` has the cause of each."""
 
 import numpy as np
 

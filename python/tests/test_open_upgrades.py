@@ -1,4 +1,4 @@
-"""Open bugs of upgrades. `journal/bug-NAME.md` has the cause of each."""
+"""Open bugs of upgrades. `journal/bugs/NAME.md` has the cause of each."""
 
 import contextlib
 import re

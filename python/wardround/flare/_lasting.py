@@ -1,7 +1,7 @@
 """Keeps a script that is launched once in step with the study.
 
 Its schedules, iterators and optimizer are in its memory, which can be neither saved nor wound back. FLARE
-never repeats or undoes a round, and a study may do both. See journal/bug-restart-resets-a-clients-state.md.
+never repeats or undoes a round, and a study may do both. See journal/bugs/restart-resets-a-clients-state.md.
 """
 
 from __future__ import annotations

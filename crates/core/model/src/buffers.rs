@@ -2,7 +2,7 @@
 //! a codebook. They get the plain mean under every server optimizer.
 //!
 //! Neither a name nor a value shows that, so it is declared: by `save_model`, which has seen the network, or by the study
-//! file. The first model's header holds the answer, so the charter signs it. See `journal/bug-optimizer-spoils-buffers.md`.
+//! file. The first model's header holds the answer, so the charter signs it. See `journal/bugs/optimizer-spoils-buffers.md`.
 
 use std::collections::BTreeSet;
 

@@ -2,7 +2,7 @@
 //!
 //! A negative variance makes a model predict only NaN. Names do not always say which tensors are variances, since Flower
 //! gives its tensors numbers. So they are looked for once, in the first model, and noted in its header. The charter
-//! signs that header, and every version keeps it, so all nodes and sites agree. See `journal/bug-negative-variance.md`.
+//! signs that header, and every version keeps it, so all nodes and sites agree. See `journal/bugs/negative-variance.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 

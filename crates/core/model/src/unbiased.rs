@@ -2,7 +2,7 @@
 //!
 //! A mean update is often less than half a step of these formats, so rounding to the nearest value would lose it in every
 //! version. Each value therefore goes up or down at random, with the chances that keep its mean. The randomness is public,
-//! so that replicas and sites arrive at the same bits. See `journal/bug-half-formats-lose-training.md`.
+//! so that replicas and sites arrive at the same bits. See `journal/bugs/half-formats-lose-training.md`.
 
 use multiversion::multiversion;
 use wardround_encoding::compact::BLOCK;

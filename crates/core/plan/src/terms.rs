@@ -12,7 +12,7 @@ pub const DEFAULT_PRECISION: f64 = 0.001;
 /// The values of `precision` that a study may sign. Below these, the rounding of an update to float32 would matter.
 pub const PRECISIONS: RangeInclusive<f64> = 1e-5..=0.3;
 
-/// The `outlier_factor` of a study that signs none. `journal/bug-one-site-reverses-the-step.md` has the measurements.
+/// The `outlier_factor` of a study that signs none. `journal/bugs/one-site-reverses-the-step.md` has the measurements.
 pub const DEFAULT_OUTLIER_FACTOR: u32 = 4;
 
 /// The values of `outlier_factor` that a study may sign. Charters of releases up to 0.5.0 have the largest.

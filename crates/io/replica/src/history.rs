@@ -3,7 +3,7 @@
 //! In a *forced start*, an operator chooses logs that may lack committed entries, by trusting a disk or by emptying most
 //! folders. Raft would then give other entries the ids of those that were given up. So such a start skips to a term that
 //! no log has reached, and the millions of a term are the id of its history. Raft spreads that id like any term, and every
-//! vote, entry and snapshot carries it. `journal/bug-mending-across-a-forced-start.md` has the argument.
+//! vote, entry and snapshot carries it. `journal/bugs/mending-across-a-forced-start.md` has the argument.
 //!
 //! An *unproven start* begins a history too. In it, too few voters can show that their disks are current, so a general power
 //! cut cannot be told from a return to old copies. Such a history has only the upper half of its million terms.

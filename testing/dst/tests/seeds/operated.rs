@@ -6,7 +6,7 @@ use crate::{runner, threads};
 
 const FIRST: u64 = Plan::FIRST_OPERATED_SEED;
 
-/// Five replicas on slow links. `journal/bug-rare-stalls-of-replicas.md` describes the stall that it had.
+/// Five replicas on slow links. `journal/bugs/rare-stalls-of-replicas.md` describes the stall that it had.
 const ONCE_STALLED: u64 = FIRST + 4;
 
 #[test]

@@ -1,4 +1,4 @@
-//! Bugs that are still open. Each test asserts the promise, and `journal/bug-NAME.md` has the cause.
+//! Bugs that are still open. Each test asserts the promise, and `journal/bugs/NAME.md` has the cause.
 
 use tokio::time::sleep;
 use wardround_protocol::{Stage, WithdrawalCause};

@@ -238,7 +238,7 @@ fn the_noise_is_the_same_in_every_attempt_and_changes_with_any_value_of_the_upda
 }
 
 /// No noise within the promised accuracy hides signs, so only the agent can protect them, by not sending them.
-/// `journal/bug-few-values.md` names the test of that.
+/// `journal/bugs/few-values.md` names the test of that.
 #[test]
 fn signs_can_still_be_read_and_so_are_warned_of() {
     let step = 1e-3;

@@ -96,7 +96,7 @@ fn a_mean_that_cancels_the_momentum_gets_finer_units_for_its_own_part_of_the_ste
     assert!(played.own_error <= PRECISION && played.widths.iter().any(|&it| it > 24));
 }
 
-/// `journal/bug-cancelled-momentum.md` has the share at which the precision is missed.
+/// `journal/bugs/cancelled-momentum.md` has the share at which the precision is missed.
 #[test]
 fn a_mean_that_suddenly_leaves_a_hundredth_of_the_velocity_keeps_the_precision() {
     let course: Course = |version, _| match version {

@@ -1,4 +1,4 @@
-//! Open bugs in how a round waits, and whom it counts. `journal/bug-NAME.md` has the cause of each.
+//! Open bugs in how a round waits, and whom it counts. `journal/bugs/NAME.md` has the cause of each.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! The next round waits for the answers of online sites, for a limited time. `journal/bug-slow-proof-suspends.md` says why.
+//! The next round waits for the answers of online sites, for a limited time. `journal/bugs/slow-proof-suspends.md` says why.
 
 use std::ops::Range;
 use std::time::Duration;

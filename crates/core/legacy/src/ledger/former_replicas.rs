@@ -2,7 +2,7 @@
 //!
 //! Five replicas may lose two disks. If both go back to copies from the time of three, they and a third node that still
 //! believes in those three hold exactly the bytes of the old cluster, and no recovery gate can tell. So the cluster may
-//! grow only once none of its former sets could come back in that way. `journal/bug-growth-splits-the-log.md` has the argument.
+//! grow only once none of its former sets could come back in that way. `journal/bugs/growth-splits-the-log.md` has the argument.
 
 use std::collections::BTreeSet;
 

@@ -1,4 +1,4 @@
-//! Mends the logs of stopped nodes from each other. `journal/bug-logs-damaged-in-different-records.md` has the argument.
+//! Mends the logs of stopped nodes from each other. `journal/bugs/logs-damaged-in-different-records.md` has the argument.
 //!
 //! A log's mark holds its node's vote, and the checksums of its entries and of its snapshot. Those are looked for in all
 //! the files, and count only if they have these checksums. Such a log holds exactly what its node had stored,

@@ -1,4 +1,4 @@
-//! Ranks versions whose pooled figures come from different sites. `journal/bug-best-of-other-sites.md` has the trials.
+//! Ranks versions whose pooled figures come from different sites. `journal/bugs/best-of-other-sites.md` has the trials.
 //!
 //! A round that lacks the site on which the model does worst looks like a great improvement. So progress is measured only
 //! between figures of the same sites. A set's first figure since the best version is just its *baseline*: it is taken to

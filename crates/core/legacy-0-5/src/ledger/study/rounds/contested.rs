@@ -1,7 +1,7 @@
 //! Finds the sites that hold back a tensor on which the sites do not agree.
 //!
 //! The sum shows how many did so, and not which. The next rounds therefore let no site hold that tensor back. Those that
-//! would do so withdraw, which names them. `journal/bug-one-site-disagrees.md` has what this cannot find.
+//! would do so withdraw, which names them. `journal/bugs/one-site-disagrees.md` has what this cannot find.
 
 use serde::{Deserialize, Serialize};
 
