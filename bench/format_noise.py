@@ -120,7 +120,7 @@ def in_process(tuner: Tuner, *, with_noise: bool) -> tuple[State, dict[str, floa
 
 
 def format_noise(old: torch.Tensor, new: torch.Tensor, secret: torch.Generator) -> torch.Tensor:
-    """The rule of docs/encoding.md: up to half a step of the format either way, on each value that moved."""
+    """The rule of spec/encoding.md: up to half a step of the format either way, on each value that moved."""
     power_of_two = (new.float().view(torch.int32) & 0x7F800000).view(torch.float32)
     noise = torch.rand(new.shape, generator=secret).sub_(0.5).mul_(torch.finfo(new.dtype).eps)
     return noise.mul_(power_of_two).masked_fill_(new == old, 0)

@@ -1,6 +1,6 @@
 # Attacking the rules for sending an update again
 
-A second reader tried to break [the promise](../docs/protocol.md#sending-an-update-again) before the change landed. That reader had the documents and the code, and not the author's reasoning.
+A second reader tried to break [the promise](../spec/protocol.md#sending-an-update-again) before the change landed. That reader had the documents and the code, and not the author's reasoning.
 Honest retries revealed nothing and saved no wrong model. One stall, one misplaced step and two lies were found.
 
 ## What was found

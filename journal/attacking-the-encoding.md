@@ -21,7 +21,7 @@ Each of these tests failed before its mend.
 
 ## What broke, and is now stated
 
-These tests are now [marked as expected to fail](../docs/testing.md#tests-of-open-bugs). They break the run if the attack stops working, so that the documents are then corrected. The first two have [since been mended](clip-mark.md).
+These tests are now [marked as expected to fail](../testing/README.md#tests-of-open-bugs). They break the run if the attack stops working, so that the documents are then corrected. The first two have [since been mended](clip-mark.md).
 
 | Attack | Result | Why it was not mended |
 |---|---|---|

@@ -165,7 +165,7 @@ Only four small fixes follow that commit. Under [fifty full-size rounds of fault
 
 The nodes' CPU time was to fall to 0.7 of commit `875819e` at full speed, and to 0.4 at real speed. It is at 1.0 and 0.9, and [the journal](real-speed-cost.md) says where it goes.
 
-The rule that [closes a round](../docs/scheduling.md) has changed since these runs, and now counts more records for more time. [The journal](closing-rule.md#the-targets) compares it with `7d6f251` in seven scenarios.
+The rule that [closes a round](../spec/scheduling.md) has changed since these runs, and now counts more records for more time. [The journal](closing-rule.md#the-targets) compares it with `7d6f251` in seven scenarios.
 It misses its targets for time in `larkspur`, `brief_dropouts`, `time_boxed` and, narrowly, `long_tail`. The figures for `larkspur` on this page are of rounds that closed at about their quorum.
 
 - **`larkspur`** loses about 3.4 s a round: 1.5 s while 300 sites download on the same 32 cores (2.4 s in the first round, which fetches whole models), 0.5 s to mask and send the last update, and 1.4 s from there to the save.

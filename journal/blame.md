@@ -4,7 +4,7 @@
 
 With [proven uploads](proven-uploads.md), a sum that does not open its commitments is never saved. Somebody must still be named, or one site could spoil every round.
 [The old inquest](inquest.md) had to measure norms as well, and its slack needed strict rounds, spot checks, a search, spoiled versions and four causes with their own deadlines and excuses.
-The new one asks only whether one row holds what was committed, which is exact. [The specification](../docs/proofs.md#blame) has the result. Models wrote all of it, and no cryptographer has reviewed it.
+The new one asks only whether one row holds what was committed, which is exact. [The specification](../spec/proofs.md#blame) has the result. Models wrote all of it, and no cryptographer has reviewed it.
 
 ## What we chose
 

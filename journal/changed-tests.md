@@ -126,7 +126,7 @@ These are the other verdicts.
 | `f1a100b`, the four mends of the encoding's tests | Yes. Forged outlier votes must lead to ballot 41, and no field of a vote row is exempt. Every ballot word has bits 31 and 15 flipped, liars that cast no vote are tried, and an empty sum is garbage again. |
 | `a39c518`, the encoding as it landed | The fourth check's verdicts stand, with the mends above. |
 | `c321d1e` and `1fca919`, the deterministic simulation on the real programs | Yes. The 300 seeds, the 14 rare paths, the limits on progress and the chances of the earlier faults are the same. Each earlier planted bug must break the same promises within 1,000 seeds. A wrong clock excuses an accusation for 50 ms longer, as its author recorded. |
-| `90577e9`, the broken upload's limit | Yes. The test was wrong, since [the encoding](../docs/encoding.md) gives each parameter of such a model two words in round 1. The workload, the fault and the 12 MB of allowed waste are the same, and a lower limit is new. Those uploads have really doubled, which this test now accepts. |
+| `90577e9`, the broken upload's limit | Yes. The test was wrong, since [the encoding](../spec/encoding.md) gives each parameter of such a model two words in round 1. The workload, the fault and the 12 MB of allowed waste are the same, and a lower limit is new. Those uploads have really doubled, which this test now accepts. |
 | `c0b7586`, the floods and the simulator's made-up uploads | Yes. They name the real study, and a node still leaves the signature of forged keys to the log. |
 | `c0b7586`, the site machine's tests | Yes. The test of `max_rounds` allows versions 4 and 5 and refuses 6, as before. The lie about a version's number must still be caught by the context. The removed test described a reuse of memory that an agent now refuses, and `next_study.rs` asserts that refusal. |
 | `c0b7586`, the agent for `pilot` in `test_approval.py` | Yes, for behaviour that changed on purpose. The agent must warn, and no round may begin. That an agent stops when it is invited to another study is still asserted in `site/tests/agent/terms.rs`. |
@@ -380,7 +380,7 @@ No limit, timing or seed was changed.
 
 ## Waiting for sites that are at work or may return
 
-Three of the ledger's tests pinned waits that [the new rules](../docs/scheduling.md#giving-up) lengthen on purpose. Each still pins its wait to the millisecond.
+Three of the ledger's tests pinned waits that [the new rules](../spec/scheduling.md#giving-up) lengthen on purpose. Each still pins its wait to the millisecond.
 
 | Test | Change |
 |---|---|
@@ -692,7 +692,7 @@ Both were changed before [the check](promise-check.md#the-third-check) was first
 
 | Change | Reason |
 |---|---|
-| During a failure of nodes, `counted.healthy_site` lets a site miss the cohort once a quarter of the time box has passed, and not half. The report counts each such case | [Joining](../docs/scheduling.md#joining) gives a site a quarter of the box to answer its invitation. The list of promises had left that limit out, and now states it. |
+| During a failure of nodes, `counted.healthy_site` lets a site miss the cohort once a quarter of the time box has passed, and not half. The report counts each such case | [Joining](../spec/scheduling.md#joining) gives a site a quarter of the box to answer its invitation. The list of promises had left that limit out, and now states it. |
 | `kept.outlasts_minority` counts the nodes that a fault struck, and not the machines | While a node is replaced, the driver runs the old and the new one on one machine. It had killed both, which is two nodes of four. |
 
 An independent check read both. The first is **less strict** than its first form. But that form asked for more than the rule which `docs/closing.md` already gave at `a00fa4a9`, and the new one asks for exactly that rule.
@@ -1246,7 +1246,7 @@ It did not compare the changes to the model checker's third property, to the scr
 ## A frozen process that answers before it hears of its successor
 
 `test_a_process_that_was_frozen_while_all_the_others_restarted_loses_no_version` failed once. The thawed process listed versions 0 and 1 of three, and no node had been elected since version 2 was saved.
-The test was wrong: `model list` needs no majority, and [a node may be stale](../docs/promises.md). With the other replica kept frozen, the same stale list comes by design.
+The test was wrong: `model list` needs no majority, and [a node may be stale](../spec/promises.md). With the other replica kept frozen, the same stale list comes by design.
 The test now waits for `model get`, which needs a majority, and compares the list then. It still requires that the old process stops, and says why. Its faults and their order are unchanged.
 
 ## A thief that passed every site off as its victim
@@ -1324,7 +1324,7 @@ An independent review found this looser, as the fix requires. In such a round it
 ## A heavy site voids no receipt
 
 Loosening `kept.outlasts_minority` for a heavy site was wrong: the system should have been mended. A heavy site is now [left out when the cohort is formed](bugs/heavy-site-sits-out.md), before anyone has a receipt.
-The checker's rule is again word for word what it was before, and the exception is gone from [the list of promises](../docs/promises.md). A new test in `sim.rs` plays such a study under that rule.
+The checker's rule is again word for word what it was before, and the exception is gone from [the list of promises](../spec/promises.md). A new test in `sim.rs` plays such a study under that rule.
 
 These tests in the ledger's `heavy_sites.rs` named the old mechanism, and changed with it.
 
@@ -2164,10 +2164,10 @@ These rules of `bench/promises` changed with the new encoding. [A second reader]
 
 | Rule | Change | Why |
 |---|---|---|
-| `kept.no_abort`, `kept.receipt_is_durable` | **Weaker by one attempt.** They excuse a round that the new rule `repeats.have_a_cause` finds rightly repeated. With steady updates that is only the first version's attempt with samples. Its receipts still may not be voided. | [The manual](../docs/encoding.md#when-a-round-is-repeated) now begins so. |
+| `kept.no_abort`, `kept.receipt_is_durable` | **Weaker by one attempt.** They excuse a round that the new rule `repeats.have_a_cause` finds rightly repeated. With steady updates that is only the first version's attempt with samples. Its receipts still may not be voided. | [The manual](../spec/encoding.md#when-a-round-is-repeated) now begins so. |
 | `again.all_train_for_a_cause` | Stricter. A repeat for `no_levels`, `misfit` or `failed_check` is no cause. | Each follows an opened sum, so the old rule would have excused a new training. |
 | `kept.receipt_is_durable` | Stricter. Every opened sum must have all sites, and not only a saved one. | It then covers attempts with only samples. |
-| `again.serves_one_version`, `again.all_train_for_a_cause` | An amendment of only the server's optimizer no longer ends a training. That is **weaker** in the first rule, and stricter in the second. | `optimizers` failed on it. [The manual](../docs/protocol.md#sending-an-update-again) ends a training only if the trainers' inputs change. |
+| `again.serves_one_version`, `again.all_train_for_a_cause` | An amendment of only the server's optimizer no longer ends a training. That is **weaker** in the first rule, and stricter in the second. | `optimizers` failed on it. [The manual](../spec/protocol.md#sending-an-update-again) ends a training only if the trainers' inputs change. |
 | `storm` | It aims at no study that has ended. | `one-agent-for-all` waited for a round of a stopped study. |
 
 ## Studies behind proxies, after turned pieces

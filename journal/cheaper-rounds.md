@@ -70,7 +70,7 @@ Three runs each, in turn, on a quiet 32-core machine, before the encoding of sma
 | `fanout.toml`, time | 45, 34, 34 s | 57, 54, 53 s | |
 
 A round now does more than at `875819e`. It opens the size histograms in a pass of their own, puts its batches on disk before the seal, and keeps each site's upload on that site's disk.
-In `fanout.toml` it also [waits for the sites that are at work](../docs/scheduling.md), and so counts about 2,700 of them where the quorum is 2,000.
+In `fanout.toml` it also [waits for the sites that are at work](../spec/scheduling.md), and so counts about 2,700 of them where the quorum is 2,000.
 
 We ran `fanout.toml` three more times on the code of `0821c1c`, on a quiet 32-core machine but with no older build beside it. It took 40, 41 and 45 s, with 155, 144 and 163 s of the nodes' CPU time and 953 to 997 MB of writes.
 There was no election, and rounds counted 2,150 to 2,390 sites. Three runs that shared the machine with a build took 38, 53 and 42 s.

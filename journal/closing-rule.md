@@ -51,7 +51,7 @@ site; at real speed it would gain a second in ten minutes, so it was not built. 
 **The problem.** The first rule counted sites and not records, and closed long before the box ended. An independent review trained real models with it, and found that the largest hospitals, which train longest, were left out.
 So the rounds looked fast and the model was worse. Our own scenarios could not show that, because no figure told how many records were counted.
 
-Now a round stays open for the whole box while any site is at work. [One page](../docs/scheduling.md) has the rules. These are the review's two studies, one run each, on a busy machine:
+Now a round stays open for the whole box while any site is at work. [One page](../spec/scheduling.md) has the rules. These are the review's two studies, one run each, on a busy machine:
 
 | Study | At `7d6f251` | With the second rule | Plain federated averaging |
 |---|---|---|---|

@@ -67,7 +67,7 @@ These are runs of commit `73e8a37`. Whole training ran on 8-core virtual machine
 
 About 8% of invitations are lost to dropouts whatever the rule. The boxed runs kept 0.81 to 0.82 of the training.
 
-A small model's upload takes [eight bytes for each parameter](../docs/encoding.md), so a rural site needs 2 s of the 3 s box to send it, and the round waits for that.
+A small model's upload takes [eight bytes for each parameter](../spec/encoding.md), so a rural site needs 2 s of the 3 s box to send it, and the round waits for that.
 Both scenarios were faster before that change, and counted fewer records. [The journal](closing-rule.md#the-targets) has each run, and the targets that this missed.
 
 **With a few large hospitals,** which are also the slowest, the default counts them. `big_hospitals.toml` counts 0.98 or more of the records in 85 s. An earlier rule, which weighed sites and not records, counted 0.31 in 67 s.

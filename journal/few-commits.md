@@ -1,7 +1,7 @@
 # A small round commits five times
 
 Regressions and boosted trees need thousands of rounds. In `far_rounds.toml` each took 1.7 s, because every message was its own commit, and deals and batches first went to files on two disks.
-[The protocol](../docs/protocol.md#small-rounds) describes what we built. The stages and the ledger's rules are as they were. One entry of the log now holds several ordinary commands, which the ledger judges one by one.
+[The protocol](../spec/protocol.md#small-rounds) describes what we built. The stages and the ledger's rules are as they were. One entry of the log now holds several ordinary commands, which the ledger judges one by one.
 
 ## The steps in a row
 

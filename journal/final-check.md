@@ -1,6 +1,6 @@
 # The final check
 
-Made by someone who wrote none of the system, against [the list of promises](../docs/promises.md). Commit `a74787e`, one release build, with new seeds.
+Made by someone who wrote none of the system, against [the list of promises](../spec/promises.md). Commit `a74787e`, one release build, with new seeds.
 
 **No run broke one of the five basic promises.** There are [three smaller findings](#findings), and [five runs did not exit 0](#runs-that-did-not-exit-0). None was run again on that commit.
 After the last fixes, the check was [repeated](#the-repeat-after-the-last-fixes).

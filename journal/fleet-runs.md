@@ -99,7 +99,7 @@ This is one run of three versions, at `bd2f33c`.
 | From the close to the saved version | 6.6 to 7.4 s | |
 | A node's peak memory | 4.2 GB | |
 
-There was no violation and no aborted round. Both further elections came early in round 3, when a leader that was only busy [stepped aside](../docs/architecture.md#a-node-that-half-works) after waits of 1.8 and 2.5 s. That round took no longer than the first.
+There was no violation and no aborted round. Both further elections came early in round 3, when a leader that was only busy [stepped aside](../spec/architecture.md#a-node-that-half-works) after waits of 1.8 and 2.5 s. That round took no longer than the first.
 Each node held about 12,900 connections, which is all that a limit of 20,000 open files allows it. So raise that limit for a study of this size.
 
 ## Headroom, and real speed

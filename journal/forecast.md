@@ -2,7 +2,7 @@
 
 **The problem.** Release 0.3.0 sends 32 or 64 bits up and 15 down for each parameter, under rules that take 6,195 words to specify. Once uploads are proven, a wrap shows in the commitments, so words can be as narrow as the
 precision allows. A prototype in Python forecast them from the last saved sums, with a headroom of 4. It assumed that a site could send its update again, which turned out to leak. A misfit now costs everyone's training.
-So we wanted under 1% of real rounds repeated, and none for a tenfold change of all updates, within 23 bits up and 12 down. [The specification](../docs/encoding.md) has the rules that we chose.
+So we wanted under 1% of real rounds repeated, and none for a tenfold change of all updates, within 23 bits up and 12 down. [The specification](../spec/encoding.md) has the rules that we chose.
 
 ## Results
 

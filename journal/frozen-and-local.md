@@ -63,7 +63,7 @@ These ran once under `wardround dev`, on made-up records. The ResNets used the s
 | torchvision's ResNet-50 | 5 versions in 5 rounds. Its 15 steps at each site were too few to learn anything (0.27 of four classes), so this shows only that the averaging is right. |
 
 Against plain averaging in float64, the median tensor's step was off by 3e-7 in ResNet-18 and 2e-7 in ResNet-50. Three of 102 tensors and eight of 267 were off by more than 1e-3, at most 3.6e-3.
-Their error was at most a third of float32's own spacing. They are such as BatchNorm's scales, which lie near 1 and barely move, so this is the rounding that [the promise](../docs/encoding.md#the-promise) excepts.
+Their error was at most a third of float32's own spacing. They are such as BatchNorm's scales, which lie near 1 and barely move, so this is the rounding that [the promise](../spec/encoding.md#the-promise) excepts.
 
 **Wrong guesses.** The test first expected `num_batches_tracked` to be the rounded mean. It can be one off, since integers get the encoding's noise too.
 Both ResNets also set off the warning about updates of few distinct values, in a `running_var`, whose channels all decay from 1 at nearly the same rate. The agent warns only once, so that false alarm could hide a true one. Running statistics are now left out of that check.

@@ -35,7 +35,7 @@ It would be worth another look if the nodes' links were the limit and sites rest
 
 ## The rule
 
-[The manual](../docs/scheduling.md#when-a-site-restarts) has it. Three parts were not obvious.
+[The manual](../spec/scheduling.md#when-a-site-restarts) has it. Three parts were not obvious.
 
 - **The site trains while it is withdrawn.** Its report of that work tells the leader that its trainer is up. Without that sign, the new cohort could form without it, since the other sites have trained and are waiting.
 - **The new attempt keeps the deadline.** Otherwise each restart would add a time box, and a few hostile sites could hold a version for long.

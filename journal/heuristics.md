@@ -3,7 +3,7 @@
 ## The problem
 
 The leader's policy grew by one rule for each failing seed or scenario. An independent review found a site's standing worked out in six files, and waits that were tuned to each other by hand.
-Nobody knew which rules still did anything. [The page on policy](../docs/scheduling.md) describes the result of tidying up. This file records the experiment on the rules.
+Nobody knew which rules still did anything. [The page on policy](../spec/scheduling.md) describes the result of tidying up. This file records the experiment on the rules.
 
 ## The method
 
@@ -155,7 +155,7 @@ A scenario ran once with the rule and once without, unless the table gives more 
 
 | Rule | Evidence | Why it stays |
 |---|---|---|
-| A leader that takes over after the box waits one more grace | In 250 seeds, -0.01 ± 0.01 updates. Ten deaths of the leader in a rush left nobody out | It is part of [the promise to punctual sites](../docs/scheduling.md#closing). In these small studies the last update is worth a longer wait anyway, but one of 300 is not. We did not build that case. |
+| A leader that takes over after the box waits one more grace | In 250 seeds, -0.01 ± 0.01 updates. Ten deaths of the leader in a rush left nobody out | It is part of [the promise to punctual sites](../spec/scheduling.md#closing). In these small studies the last update is worth a longer wait anyway, but one of 300 is not. We did not build that case. |
 | Let sites gather before the first round | In 250 seeds, +0.09 ± 0.06 lost rounds | The first experiment found +0.08 ± 0.04, so the two together are a real, small effect. |
 
 ### What we guessed wrong

@@ -75,7 +75,7 @@ Both were built (M is *scheduler: try counting the wait for trainers from the la
 
 We kept K. The gain is 2 to 4%, and would leave the scenario at about 1.65. L counts slightly fewer records. M makes a long tail's rounds 3% longer, and lets a hostile site hold a round for two waits. Each needs one more thing for the leader to remember.
 
-[The longer time for which a site counts as online](../docs/scheduling.md) after a failure of nodes cost nothing that we could see: 1.71 lies within the earlier 1.67 to 1.71.
+[The longer time for which a site counts as online](../spec/scheduling.md) after a failure of nodes cost nothing that we could see: 1.71 lies within the earlier 1.67 to 1.71.
 
 ## `long_tail` and `larkspur`
 

@@ -4,7 +4,7 @@ An independent review of `875819e` found 22 crates side by side, with nothing to
 installs held the simulator, its hostile sites and its faulty disk. The ledger depended on tokio and reqwest, because the `protocol` crate also held
 the HTTP client. There were import cycles inside crates, and no contributor's guide, security policy, changelog or check of dependencies.
 
-[The architecture](../docs/architecture.md#the-folders) describes the folders that we have now.
+[The architecture](../spec/architecture.md#the-folders) describes the folders that we have now.
 
 ## Keeping the simulator out of the product
 

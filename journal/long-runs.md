@@ -150,7 +150,7 @@ At `cde4e625`, 284 of the 300 worlds from 150000 to 150299 passed.
 - **150065** saved two versions with [a hidden boost](bugs/hidden-boost.md), which is an open bug.
 - **Ten stalled on the refusals that protect a site's update.** Rounds were aborted as `one_site_outweighs` in 150142, 150150, 150153, 150237, 150244, 150261, 150266 and 150281, and as `too_few_moved` in 150096. In 150097, sites withdrew as `few_values`.
 - **150292** wipes 40% of the sites just before an inquest into garbage, and [the quorum needs them](bugs/suspect-without-state.md). **150296** wipes as many in every attempt, which leaves no quorum.
-- **150209** holds back the upload of a site with 77% of the records. The round waited for it ten times as long as its quorum had taken, as [the rules say](../docs/scheduling.md), and the world's 150 s ran out first. It does so at `9dd5e728` too.
+- **150209** holds back the upload of a site with 77% of the records. The round waited for it ten times as long as its quorum had taken, as [the rules say](../spec/scheduling.md), and the world's 150 s ran out first. It does so at `9dd5e728` too.
 - **150234** saved every version, but dated 13 audit lines wrongly. It has two replicas, and moves the leader's clock by 13 hours, so [no majority has the right time](../docs/operations.md#clocks).
 - **150208** saved its version, but one of its events was never played.
 

@@ -5,7 +5,7 @@
 ## The last digits of one sum
 
 The weights in the sum are public, and an update is a whole number of steps of the trainer's number format. A coordinator can choose a round in which all sites but one weigh exactly `max_samples`.
-In an exact sum, those sites' parts are all multiples of that number, so the remainder after dividing by it comes from the one other site alone. So each site adds secret noise of half a step to every value that it moved, in the coarsest format that its new values fill: [the encoding](../docs/encoding.md) has the rule.
+In an exact sum, those sites' parts are all multiples of that number, so the remainder after dividing by it comes from the one other site alone. So each site adds secret noise of half a step to every value that it moved, in the coarsest format that its new values fill: [the encoding](../spec/encoding.md) has the rule.
 Equal weights would be no cure, since a coordinator that lies can pick a bound that clips only its victim.
 
 An independent review measured what is left, and [its readers gave the same figures on the real encoder](one-bound.md#digits). It used real PyTorch training and one sum of about 200 sites. Each figure is the cosine of the coordinator's estimate with the victim's update.

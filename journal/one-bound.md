@@ -1,6 +1,6 @@
 # One bound on the whole update
 
-[docs/encoding.md](../docs/encoding.md) is the result. It replaces the rules of [One promise for the saved step](one-promise.md) and [Honest outliers](outliers.md).
+[docs/encoding.md](../spec/encoding.md) is the result. It replaces the rules of [One promise for the saved step](one-promise.md) and [Honest outliers](outliers.md).
 
 ## The problem
 

@@ -10,7 +10,7 @@ The [first encoding](encoding.md) did two jobs with one learned bound: it chose 
 - One site could forge the votes of sixteen, and lift the bound to the signed limit without anyone noticing.
 - In round 1 a flipped bit could be saved.
 
-The aim is one promise: each saved step is within 1e-3 of the weighted mean, after only the clipping that the charter asks for. [docs/encoding.md](../docs/encoding.md) is the result.
+The aim is one promise: each saved step is within 1e-3 of the weighted mean, after only the clipping that the charter asks for. [docs/encoding.md](../spec/encoding.md) is the result.
 The figures below come from `cargo test -p wardround-secagg --test encoding -- --ignored --nocapture`.
 
 ## Where the room comes from

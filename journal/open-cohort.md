@@ -17,7 +17,7 @@ So a hospital whose link was down for the first minute of a ten-minute round los
 
 ## The rules
 
-[The page on closing](../docs/scheduling.md#joining) has the three rules, which [measurements then refined](closing-rule.md#the-set-up-was-the-hard-part-again). They replace five of the eight old ones, which depended on the round's spare sites and on the length of earlier rounds.
+[The page on closing](../spec/scheduling.md#joining) has the three rules, which [measurements then refined](closing-rule.md#the-set-up-was-the-hard-part-again). They replace five of the eight old ones, which depended on the round's spare sites and on the length of earlier rounds.
 The leader knows when an open cohort starts to cost something, because each agent says in its poll that it has finished training. An agent that finishes during the set-up polls again at once to say so.
 
 ## What we guessed wrong

@@ -271,7 +271,7 @@ Seed 103 ran a build with one more line of logging, to see that the workload doe
 
 - **Replicas whose logs were all damaged formed a new, empty cluster,** and wrote over the audit log. No promise covers that many lost disks, but it destroyed what was left. [It is mended.](bugs/first-bugs.md#replicas-whose-logs-were-all-damaged-formed-a-new-cluster)
 - **The list of promises claimed too much.** In seed 3, two of five replicas were frozen when a round with a box of 3 s began. Its cohort was formed 0.8 s later, without a site that was still looking for a node.
-  [The rules for joining](../docs/scheduling.md#joining) allow that, but the list said that a punctual site is counted when its node freezes. It now states this limit. Waiting longer would make every short round pay for each site that has dropped out.
+  [The rules for joining](../spec/scheduling.md#joining) allow that, but the list said that a punctual site is counted when its node freezes. It now states this limit. Waiting longer would make every short round pay for each site that has dropped out.
   The six sites of seed 6 also met two frozen replicas, in boxes of 3 and 8 s.
 - **Seed 5 failed the rule that no study goes 45 s without a version,** with gaps of up to 86 s. A new leader waits 3 s before it gives up a lost batch, and in those gaps the next fault of a majority nearly always came sooner.
   Every study went on at the first longer pause. The promise is only that a study goes on once the faults heal, so we changed neither the system nor the rule.

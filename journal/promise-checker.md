@@ -1,7 +1,7 @@
 # The promise checker
 
 **The problem.** Tests that are written beside the code share its mistakes, and a right average says nothing of what clients were told on the way.
-So [the promises](../docs/promises.md) were listed from the documents alone, and `testing/checker` was written before its author had read the ledger or the
+So [the promises](../spec/promises.md) were listed from the documents alone, and `testing/checker` was written before its author had read the ledger or the
 coordinator. It depends on no wardround crate: it has its own types, its own RFC 6962 tree, and its own encoding of what is signed.
 
 ## Choices

@@ -3,7 +3,7 @@
 ## The problem
 
 Sites prove their bounds only in an inquest, after a sum is open. So a patched agent gets wrong steps saved: with [a hidden boost](bugs/hidden-boost.md) of up to 100 times its bound, or with [poison in its noise](bugs/poison-in-noise.md).
-A design review proposed commitments to rows with an exact norm proof, and a second review attacked that design. The `proofs` crate builds it, and [its page](../docs/proofs.md) is the specification.
+A design review proposed commitments to rows with an exact norm proof, and a second review attacked that design. The `proofs` crate builds it, and [its page](../spec/proofs.md) is the specification.
 Models wrote the design, both reviews and the code, and no cryptographer has looked at any of them. [Another entry](proof-speed.md) is about its speed.
 
 ## What the reviews had ruled out

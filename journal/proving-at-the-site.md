@@ -40,7 +40,7 @@ With noise, two steps get a fixed time. Rotating and rounding the update gets 5%
 Drawing the noise gets 10 µs for each value of a thread. The draw used to hide behind the training, but a dealing may now wait for it, and larger samples take longer.
 
 **A wrong guess.** We expected drawing ahead to be enough for the deal. But a study with 8M parameters lost its first round, since its agents had started together with it, and the leader gave up on their dealings after 15 s.
-The leader now [allows for a first draw](../docs/scheduling.md#joining).
+The leader now [allows for a first draw](../spec/scheduling.md#joining).
 
 ## Changed tests
 

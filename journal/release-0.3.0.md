@@ -12,7 +12,7 @@ It has protocol 7 and formats 6 and 7. [Known issues](../README.md#known-issues)
 - The commands `cluster mend-logs` and `cluster confirm-destroyed`.
 - The options `node --second-archive`, `plan --clip-norm`, `cluster archive --except`, `cluster restore --skip-damaged-versions`, `study restore --waiver` and `study sign-waiver --same-sites`.
 - The study file's keys `accepted_risks` and `running_variances`, the policy's key `local_services`, and `task.step` in Python.
-- The audit lines `founded`, `kept_on_nodes`, `node_destroyed`, `spoiled`, `target_reached`, `understated` and `versions_lost`. [The page on the audit log](../docs/audit.md#lines) explains them.
+- The audit lines `founded`, `kept_on_nodes`, `node_destroyed`, `spoiled`, `target_reached`, `understated` and `versions_lost`. [The page on the audit log](../spec/audit.md#lines) explains them.
 
 ### Fixed: lost data
 

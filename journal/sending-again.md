@@ -8,7 +8,7 @@ We had [turned the cure down](missing-sites.md#every-site-is-required), because 
 
 ## The design
 
-A site keeps its update in memory until the version is saved. A further attempt is an ordinary round whose invitation names the same training. [The protocol](../docs/protocol.md#sending-an-update-again) has the rules.
+A site keeps its update in memory until the version is saved. A further attempt is an ordinary round whose invitation names the same training. [The protocol](../spec/protocol.md#sending-an-update-again) has the rules.
 
 | Question | What we chose | What lost, and why |
 |---|---|---|

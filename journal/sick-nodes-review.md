@@ -42,7 +42,7 @@ The command is now one more of the waits that the existing rule compares. A comm
 | What the peers need for the same model | Every node would have to run the command for every version |
 | **Ten times the study's longest run on this node, counting runs that were broken off** | A command that has become slow everywhere costs a few handovers, gets ten times as long at each, and finishes |
 
-Only the last was built. A node that has never run the command has no allowance, and an exit code such as 1 is still a verdict. [The architecture](../docs/architecture.md#a-node-that-half-works) states both limits.
+Only the last was built. A node that has never run the command has no allowance, and an exit code such as 1 is still a verdict. [The architecture](../spec/architecture.md#a-node-that-half-works) states both limits.
 
 ### Two wrong guesses
 

@@ -26,7 +26,7 @@ Only the last was built. The others were judged by reasoning.
 | Stop the process | That takes its vote and its copies too, so a wrong verdict could cost the majority |
 | **Each node compares its own waits with a majority's, and steps aside but goes on voting** | It asks only how late the work is and not why. Only a minority can be ten times later than a majority, and a wrong verdict costs a little time |
 
-[The architecture](../docs/architecture.md#a-node-that-half-works) states the rule and its allowances. Three things had to change before a node with a hung disk could act on it:
+[The architecture](../spec/architecture.md#a-node-that-half-works) states the rule and its allowances. Three things had to change before a node with a hung disk could act on it:
 audit lines are written outside the ledger's lock, reports no longer ask the file system for its free space, and the leader's permission to lead runs out unless it is renewed.
 
 ## What it costs, fault by fault

@@ -10,7 +10,7 @@ Three older commits serve for comparison:
 
 - `dfb7a2d` is the first version in which whole studies ran.
 - `875819e` is the state before step 1.
-- `7d6f251` is the state in the middle of step 3, before the present [rule for closing a round](../docs/scheduling.md).
+- `7d6f251` is the state in the middle of step 3, before the present [rule for closing a round](../spec/scheduling.md).
 
 In the commands, `sim NAME` is short for `wardround sim scenarios/NAME.toml --report r.json`, after `cargo build --release -p wardround -p wardround-sim`. `test NAME` is short for `cargo test --workspace --test NAME`.
 A *fleet* is a run [on separate machines](../testing/sim/README.md#running-a-fleet), and `FOLDER` holds [the real intensive-care records](../examples/sepsis/README.md#on-real-records).

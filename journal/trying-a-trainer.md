@@ -26,7 +26,7 @@ We guessed that trainers which load at different speeds would spoil the first ve
 | Four at once, and six after 10 s | **Every version had four.** The study ended before the others had loaded | The first version had all ten |
 
 The guess was wrong for the first row, because the leader already waits while sites keep arriving less than 2 s apart. The second row is the usual case when sites load data sets of
-different sizes, so `dev` waits. In both runs with `dev`, two or three later versions had only four to six sites, because the leader closed those rounds once it had its quorum. With [the closing rule](../docs/scheduling.md) that came next, all 40 versions of two runs had all ten.
+different sizes, so `dev` waits. In both runs with `dev`, two or three later versions had only four to six sites, because the leader closed those rounds once it had its quorum. With [the closing rule](../spec/scheduling.md) that came next, all 40 versions of two runs had all ten.
 
 ## When to give up
 

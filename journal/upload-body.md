@@ -1,7 +1,7 @@
 # The body of a proven upload
 
 **The problem.** An upload used to be one vector of 32-bit words. It is now rows of different widths, two rows that nothing commits to, the commitments and a proof. Sites, nodes, the ledger, the auditor and two simulators
-must all agree on where each lies. [The protocol](../docs/protocol.md#the-words) gives the result.
+must all agree on where each lies. [The protocol](../spec/protocol.md#the-words) gives the result.
 
 ## Decisions
 

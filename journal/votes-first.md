@@ -15,7 +15,7 @@ and the difference of the two sums had a cosine of 1.000000 with that site's upd
 | Put the mask keys' shares in the confirmation too, so that the first pass never takes a step | The updates would stay safe. But a coordinator that showed holders different seals could collect one site's vote seed and all its neighbours' mask keys, and so read that site's votes. |
 | **Give the votes a mask of their own, and open them first** | Chosen. It costs a third share in every parcel (160 bytes, from 112), one log entry, and one more exchange with the holders if a site is absent. |
 
-The shares of the vote seeds do go with the confirmation. [The protocol](../docs/protocol.md#unmasking) says why that is safe, and `it_collects_a_victims_vote_seed_and_then_declares_it_absent` tries the attack.
+The shares of the vote seeds do go with the confirmation. [The protocol](../spec/protocol.md#unmasking) says why that is safe, and `it_collects_a_victims_vote_seed_and_then_declares_it_absent` tries the attack.
 Each release now names its secret, so a holder that sends the share of another secret is convicted. Before, it was treated as offline.
 
 ## Winning the time back

@@ -11,7 +11,7 @@ Hospitals of 5,000, 3,000 and 500 records never saved a version, and nor would 3
 | Choose a cap for each round | In the same review, a false weight that moved the cap between versions gave cosines of 0.92 to 0.996 |
 | **Take the third heaviest weight, for good** | There, a cosine of 0.50, and 0.7% of dropouts break the rule |
 
-We built the last. [The protocol](../docs/protocol.md#the-cap-on-weights) has its rules. Both consortia above now count every hospital from their first version, with no round aborted for the weights.
+We built the last. [The protocol](../spec/protocol.md#the-cap-on-weights) has its rules. Both consortia above now count every hospital from their first version, with no round aborted for the weights.
 The price is the estimate: the five hospitals count for 800, 800, 800, 600 and 400. One round in which the middle-sized hospitals are away lowers the cap for the rest of the study.
 
 Since release 0.5.0 the cap [may rise again](raising-the-cap.md), and [longer combinations are weighed](one-gate.md).

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks the Rust dependencies: their licences, their sources, and the layers of docs/architecture.md.
+"""Checks the Rust dependencies: their licences, their sources, and the layers of spec/architecture.md.
 
 It needs only Cargo and the package registry. It does not look for security advisories.
 """

@@ -1,4 +1,4 @@
-"""An upload's body, as `docs/protocol.md` gives it under "The trailer"."""
+"""An upload's body, as `spec/protocol.md` gives it under "The trailer"."""
 
 from dataclasses import dataclass, replace
 from pathlib import Path

@@ -1,4 +1,4 @@
-"""The rules for sending an update again, as `docs/protocol.md` gives them, for timetables and episodes."""
+"""The rules for sending an update again, as `spec/protocol.md` gives them, for timetables and episodes."""
 
 import itertools
 from collections import Counter, defaultdict

@@ -252,7 +252,7 @@ def _outages(history: History) -> list[tuple[float, float]]:
 
 
 class Signatures:
-    """Checks signed checkpoints from the root key, as `docs/audit.md` describes."""
+    """Checks signed checkpoints from the root key, as `spec/audit.md` describes."""
 
     def __init__(self, history: History) -> None:
         self.lines = history.raw_lines

@@ -1,4 +1,4 @@
-"""The rules for rounds that the encoding repeats, as `docs/encoding.md` gives them. They need only a log."""
+"""The rules for rounds that the encoding repeats, as `spec/encoding.md` gives them. They need only a log."""
 
 from collections.abc import Callable
 

@@ -1,6 +1,6 @@
 # A step misses its precision if the mean nearly cancels the server's momentum
 
-[The promise](../../docs/encoding.md#the-promise) of `precision` also covers the server's optimizer. But the rounding errors of earlier means stay in its velocity. If a later mean cancels nearly all of that velocity, they are large beside the step that is left, and no finer unit can remove them.
+[The promise](../../spec/encoding.md#the-promise) of `precision` also covers the server's optimizer. But the rounding errors of earlier means stay in its velocity. If a later mean cancels nearly all of that velocity, they are large beside the step that is left, and no finer unit can remove them.
 
 Three sites sent three equal means of 120,000 float32 values under FedAvgM with a momentum of 0.9, and then one against the velocity. These are the fourth step's errors on real processes, in one run each, against an optimizer with exact means. `precision` is 1e-3.
 

@@ -375,7 +375,7 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 - **Seen again** in six rounds of that scenario, with twelve nodes on ten small VMs and the sites on six hosts. Of 1,800 requests with keys, the median took 0.2 to 0.6 s by round, two took 2.25 s and one took 4.1 s.
 - **Cause, as far as we can tell:** lost packets, and not the node. The same node had answered all its 33 other sites' keys within 0.8 s, through the same log. A site sends its keys, a poll and its request for the model at the same instant,
   so one of them often needs a new connection, just as 300 downloads fill the links. Each host had sent 300 to 600 connection requests again since it started, and TCP waits a second or more before each. We did not capture the packets of that request.
-- **What changed.** The delay remains, and no longer costs a round. A site that misses the committee [can still deal](../../docs/scheduling.md), and the cohort waits for it. All six rounds were saved with the 270 sites that the quorum needs.
+- **What changed.** The delay remains, and no longer costs a round. A site that misses the committee [can still deal](../../spec/scheduling.md), and the cohort waits for it. All six rounds were saved with the 270 sites that the quorum needs.
   That run broke `versions.saved_first`, which compares times from different machines; [their clocks were up to 79 ms apart](../sick-nodes.md#the-healthy-case).
 
 ## A boost in round 1 led to a repaired step
@@ -414,7 +414,7 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
   Test: `bytes_that_are_accepted_while_their_refusal_waits_for_its_line_are_not_refused`, which failed before the fix. It takes the way with no fault. No test forces the way through a voiding.
 - **That was not enough.** A later review got both verdicts with neither a race nor a voiding: one node refused the second update because it had staged the first, and another node then accepted it.
 - **Second fix.** Only the log refuses a duplicate, and it holds a site to the first bytes that it accepted, even if they are voided. A node that expects one of two updates tells the other to wait.
-  The second look is gone, and [the promise](../../docs/promises.md) now says exactly which refusals are final. The test above is replaced by
+  The second look is gone, and [the promise](../../spec/promises.md) now says exactly which refusals are final. The test above is replaced by
   `of_two_updates_that_a_site_signs_one_is_never_refused_and_the_other_never_accepted`, and `bytes_that_were_refused_as_a_duplicate_stay_refused_when_the_other_upload_is_voided` takes the way through a voiding.
 
 ## The deterministic simulation held an old exposure against a repeated set

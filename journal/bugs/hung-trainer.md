@@ -4,7 +4,7 @@
 
 **The cause.** The limit of ten boxes applied only to a round that could be sealed. The wait doubled even after aborts in which no time had run out. The closing rule did not remember that it had waited in vain.
 
-**The fix.** It is in [`scheduler/late_sites.rs`](../../crates/core/ledger/src/scheduler/late_sites.rs), and [the page on closing](../../docs/scheduling.md#giving-up) has the figures.
+**The fix.** It is in [`scheduler/late_sites.rs`](../../crates/core/ledger/src/scheduler/late_sites.rs), and [the page on closing](../../spec/scheduling.md#giving-up) has the figures.
 
 - Once some site has delivered, a round that cannot be sealed is given up after ten boxes. Outages of sites are not part of that time. While nobody has delivered, no single site is holding the round, and the old waits apply.
 - A hung trainer looks like a slow one. So if the same site runs the wait out again and again, and no other sites could make a round, it gets twice as long each time. Without that, a study that needs a site which takes eleven boxes would never save a version. As soon as others can take its place, the limit is ten boxes again.

@@ -6,7 +6,7 @@
 
 ## The fix
 
-A site commits to its noise before it deals, and [proves](../../docs/proofs.md#noise) the norms of its noise and of its update apart. Only then is the round's rotation drawn, with a sign for each row of each site's noise.
+A site commits to its noise before it deals, and [proves](../../spec/proofs.md#noise) the norms of its noise and of its update apart. Only then is the round's rotation drawn, with a sign for each row of each site's noise.
 Words that differ from the commitments are never saved.
 
 ## The attack on the product

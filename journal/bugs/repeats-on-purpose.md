@@ -31,7 +31,7 @@ Three idle tensors of ten values were enough. In the test, the upload grew from 
 
 **The cause.** A sum of zeros with a mark could be an honest step that is too small for its unit, and a wrong step is worse than a long upload. Refining only the marked tensor would allow a repeat for each idle one, so all were refined.
 
-**The fix.** Marks mislead only about tensors that no honest site moves. So a large tensor whose step showed in the sum is [spared](../../docs/encoding.md#the-forecast), and only becomes up to 2^16 times finer. That rule alone would not do, for three reasons:
+**The fix.** Marks mislead only about tensors that no honest site moves. So a large tensor whose step showed in the sum is [spared](../../spec/encoding.md#the-forecast), and only becomes up to 2^16 times finer. That rule alone would not do, for three reasons:
 
 - A hostile site can inflate a tensor until its history forgets the honest size, and then stop. Such a sum is too coarse but still shows the step's size, so that tensor is spared too.
 - It can move an idle tensor so that it is spared, and then mark it. The forecast remembers that tensor as *doubted* for good, so each buys one repeat in the study.

@@ -7,7 +7,7 @@ The log blamed a wrap. Nothing wrong was saved, but the frozen promise D35 says 
 
 **The cause.** An honest sum that wraps differs from its commitments too, and sites answered no question about a row that could have wrapped.
 
-**The fix.** Every wrap now has [an inquest](../../docs/proofs.md#blame), with no strikes and no blame for a node. An answer only shows that a site's words equal its integers and masks modulo the width, which is true whether or not the sum wrapped.
+**The fix.** Every wrap now has [an inquest](../../spec/proofs.md#blame), with no strikes and no blame for a node. An answer only shows that a site's words equal its integers and masks modulo the width, which is true whether or not the sum wrapped.
 
 We had thought that a wider limit on the carries would be enough. But a site's masked words lose the high bits of a value that exceeds the width, and an answer needs those.
 

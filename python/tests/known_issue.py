@@ -1,4 +1,4 @@
-"""The mark for a test of a bug that is still open. `docs/testing.md` says how to use it."""
+"""The mark for a test of a bug that is still open. `testing/README.md` says how to use it."""
 
 import pytest
 

@@ -50,7 +50,7 @@ def test_each_bug_that_the_documents_list_has_a_marked_test_and_a_journal_entry(
 
 
 def test_the_promises_point_only_to_bugs_that_are_still_open():
-    cited = re.findall(r"journal/bugs/([\w-]+)\.md", (ROOT / "docs/promises.md").read_text())
+    cited = re.findall(r"journal/bugs/([\w-]+)\.md", (ROOT / "spec/promises.md").read_text())
     assert set(cited) - marked() == set()
 
 

@@ -4,6 +4,7 @@ import re
 from pathlib import Path
 
 import pytest
+
 from agent import ROOT
 
 FOLDERS = ("bench", "crates", "deploy", "docs", "examples", "journal", "spec", "testing")
@@ -34,8 +35,9 @@ def test_the_journals_index_names_every_entry(folder):
     assert [name for name in entries if f"]({name})" not in index.read_text()] == []
 
 
-def test_the_documentations_index_names_every_page():
-    index = ROOT / "docs/README.md"
+@pytest.mark.parametrize("folder", ["docs", "spec"])
+def test_the_documentations_index_names_every_page(folder):
+    index = ROOT / folder / "README.md"
     pages = [page.relative_to(index.parent) for page in index.parent.rglob("*.md") if page != index]
     assert [page for page in pages if f"]({page})" not in index.read_text()] == []
 

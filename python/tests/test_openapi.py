@@ -1,4 +1,4 @@
-"""docs/openapi.yaml, held against a running node."""
+"""spec/openapi.yaml, held against a running node."""
 
 import json
 import os
@@ -17,7 +17,7 @@ from alliance import command
 from cluster import Cluster, wait_for
 from watched import STUDY, Reply, advance, ask, watched
 
-SPEC = yaml.safe_load((ROOT / "docs/openapi.yaml").read_text())
+SPEC = yaml.safe_load((ROOT / "spec/openapi.yaml").read_text())
 OPERATIONS = {
     (method.upper(), path): it for path, methods in SPEC["paths"].items() for method, it in methods.items()
 }

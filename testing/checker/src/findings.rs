@@ -4,7 +4,7 @@ use std::fmt;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Violation {
-    /// `promise.rule`, as in `docs/promises.md`.
+    /// `promise.rule`, as in `spec/promises.md`.
     pub rule: &'static str,
     /// The first case.
     pub detail: String,

@@ -1,4 +1,4 @@
-//! Checks what clients sent and got back in a run against the promises listed in `docs/promises.md`.
+//! Checks what clients sent and got back in a run against the promises listed in `spec/promises.md`.
 //!
 //! It was written from the documents and the wire formats, and shares no code or types with the system. The record is
 //! trusted, since the simulator wrote it. Whatever a node said, its audit export included, is not.

@@ -1,4 +1,4 @@
-//! An audit export, read as `docs/audit.md` describes it.
+//! An audit export, read as `spec/audit.md` describes it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

@@ -1,4 +1,4 @@
-//! Signed statements, encoded by hand from "Checking without our program" in `docs/audit.md`.
+//! Signed statements, encoded by hand from "Checking without our program" in `spec/audit.md`.
 
 use ed25519_dalek::{Signature, VerifyingKey};
 use serde::Deserialize;

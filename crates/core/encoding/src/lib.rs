@@ -1,4 +1,4 @@
-//! Turns real-valued updates into rows of integers, and their sum back into the weighted mean. `docs/encoding.md` is the
+//! Turns real-valued updates into rows of integers, and their sum back into the weighted mean. `spec/encoding.md` is the
 //! specification. There is no I/O, clock or source of randomness here.
 //!
 //! Everyone derives a round's [`Encoding`] from the charter's terms, the plan and the cohort.

@@ -1,4 +1,4 @@
-//! What is asked and answered in an inquest, which follows a sum that does not open its commitments. `docs/proofs.md` is the
+//! What is asked and answered in an inquest, which follows a sum that does not open its commitments. `spec/proofs.md` is the
 //! specification.
 
 use std::collections::BTreeSet;

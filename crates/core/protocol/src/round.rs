@@ -1,4 +1,4 @@
-//! What the parties of a round sign, in the order in which they sign it. `docs/protocol.md` is the specification.
+//! What the parties of a round sign, in the order in which they sign it. `spec/protocol.md` is the specification.
 //!
 //! Each of them has a field `study`, which is the [digest of the study's charter](Charter::digest).
 

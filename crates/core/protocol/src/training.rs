@@ -1,5 +1,5 @@
 //! A *training* is one call of every site's trainer on a version. Its updates serve all further attempts at that version,
-//! each with masks of its own. `docs/protocol.md` has the rules.
+//! each with masks of its own. `spec/protocol.md` has the rules.
 
 use std::collections::BTreeMap;
 

@@ -7,7 +7,7 @@ use wardround_protocol::StudyFile;
 
 #[test]
 fn the_page_on_the_audit_log_has_a_row_for_each_kind_of_line() {
-    let (source, page) = (read("crates/core/protocol/src/event.rs"), read("docs/audit.md"));
+    let (source, page) = (read("crates/core/protocol/src/event.rs"), read("spec/audit.md"));
     for (name, heading) in [("Event", "Lines about a study"), ("AllianceEvent", "Lines about the alliance")] {
         let variants = between(&source, &format!("pub enum {name} {{"), "\n}");
         let kinds: BTreeSet<_> = variants.lines().filter_map(kind_of_variant).collect();
@@ -15,7 +15,7 @@ fn the_page_on_the_audit_log_has_a_row_for_each_kind_of_line() {
         let listed: BTreeSet<_> = in_first_column(table).filter(|kind| kind != "kind").collect();
         assert!(kinds.len() > 10, "the variants of {name} were not found");
         let differing: Vec<_> = kinds.symmetric_difference(&listed).collect();
-        assert!(differing.is_empty(), "{name} and \"{heading}\" in docs/audit.md differ in {differing:?}");
+        assert!(differing.is_empty(), "{name} and \"{heading}\" in spec/audit.md differ in {differing:?}");
     }
 }
 
@@ -24,11 +24,11 @@ fn the_page_on_scheduling_and_the_api_list_every_standing_in_order() {
     let source = read("crates/core/protocol/src/standing.rs");
     let variants = between(&source, "pub enum Standing {", "\n}");
     let standings: Vec<_> = variants.lines().filter_map(kind_of_variant).collect();
-    let (page, api) = (read("docs/scheduling.md"), read("docs/openapi.yaml"));
+    let (page, api) = (read("spec/scheduling.md"), read("spec/openapi.yaml"));
     let rows: Vec<_> = in_first_column(between(&page, "## A site's standing", "\n#")).collect();
-    assert_eq!(rows, standings, "the table of standings in docs/scheduling.md");
+    assert_eq!(rows, standings, "the table of standings in spec/scheduling.md");
     let words = between(between(&api, "\n    Standing:", "]"), "enum: [", "]");
-    assert_eq!(words, standings.join(", "), "`Standing` in docs/openapi.yaml");
+    assert_eq!(words, standings.join(", "), "`Standing` in spec/openapi.yaml");
 }
 
 #[test]

@@ -13,7 +13,7 @@ use wardround_model::{DType, Layout, Tensor, UpdateLimits};
 use wardround_protocol::*;
 use wardround_secagg::{HolderIndex, ListIndex, Ring, RingIndex, Secret, Secrets};
 
-const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../docs/vectors/messages.json");
+const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../spec/vectors/messages.json");
 const ROUND: u64 = 7;
 
 struct Site {

@@ -4,7 +4,7 @@
 //! [`Masks`] to its upload: one of its own, and one for each neighbour on the [`Ring`]. Masks between counted
 //! sites cancel in the sum. From the shares that the holders release, an [`Unmasker`] rebuilds those that do not.
 //! It works in two [passes](Pass), so that the sites' size reports can be read while their updates are still
-//! masked. `docs/protocol.md` specifies every derivation.
+//! masked. `spec/protocol.md` specifies every derivation.
 //!
 //! The masks follow Bonawitz et al. (CCS 2017), and the ring Bell et al. (CCS 2020).
 

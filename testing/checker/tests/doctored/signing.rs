@@ -1,4 +1,4 @@
-//! What the parties of the story sign, following `docs/audit.md`. A party's key is derived from its name.
+//! What the parties of the story sign, following `spec/audit.md`. A party's key is derived from its name.
 
 use ed25519_dalek::{Signer, SigningKey};
 use serde_json::{Value, json};

@@ -1,6 +1,6 @@
 //! Every request gets the verdict that it is owed, and every refusal is counted in the audit log once.
 //!
-//! What is owed is worked out here, from the request and the audit lines, by the table of refusals in `docs/protocol.md`.
+//! What is owed is worked out here, from the request and the audit lines, by the table of refusals in `spec/protocol.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 

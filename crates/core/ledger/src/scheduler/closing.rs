@@ -20,7 +20,7 @@ use wardround_protocol::{Timing, Work};
 
 use crate::Deadline;
 
-/// The grace after the deadline, in percent of the time until then. `docs/scheduling.md` quotes it in rule 2, and its table follows from it.
+/// The grace after the deadline, in percent of the time until then. `spec/scheduling.md` quotes it in rule 2, and its table follows from it.
 const GRACE_PERCENT: u32 = 2;
 /// The share of a round's records from which a version without the site would be a different model.
 const DOMINANT_SHARE: f64 = 0.3;

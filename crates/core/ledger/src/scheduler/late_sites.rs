@@ -1,7 +1,7 @@
 //! How long a few late sites can hold a round.
 //!
 //! A hung trainer looks like a slow one. So a round gives late sites ten time boxes, and goes on without them if it can.
-//! Only if the study cannot do without them do they get longer in the next attempt. `docs/scheduling.md` has the rules.
+//! Only if the study cannot do without them do they get longer in the next attempt. `spec/scheduling.md` has the rules.
 
 use wardround_identity::Name;
 use wardround_protocol::{Standing, Work};

@@ -349,7 +349,7 @@ impl Rig {
     }
 }
 
-/// Changes the terms' bytes, as `docs/protocol.md` lays them out, and signs them again.
+/// Changes the terms' bytes, as `spec/protocol.md` lays them out, and signs them again.
 fn edit_terms(site: usize, deal: &mut Deal, edit: impl FnOnce(&mut [u8])) {
     let mut dealing = deal.dealing.body.clone();
     let mut terms = codec::encode(&dealing.terms);

@@ -1,4 +1,4 @@
-//! The test vectors that `docs/protocol.md` publishes. If they change, so has the protocol.
+//! The test vectors that `spec/protocol.md` publishes. If they change, so has the protocol.
 //!
 //! After a deliberate change, write them anew with `WRITE_VECTORS=1 cargo test -p wardround-secagg vectors`.
 
@@ -11,7 +11,7 @@ use wardround_words::Words;
 use super::{CONTEXT, Round, layout};
 use crate::{Pass, Ring, Secret};
 
-const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../docs/vectors/secagg.json");
+const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../spec/vectors/secagg.json");
 
 #[test]
 fn the_published_vectors_are_what_the_code_computes() {

@@ -28,7 +28,7 @@ struct Study {
     sites: usize,
     quorum: u32,
     colluders: u32,
-    /// How many neighbours a site has on each side, as `docs/vectors/secagg.json` gives it.
+    /// How many neighbours a site has on each side, as `spec/vectors/secagg.json` gives it.
     reach: usize,
     /// The lengths of the model's tensors.
     tensors: Vec<usize>,

@@ -1,4 +1,4 @@
-//! A second implementation of a site's keys, shares and masks, written from `docs/protocol.md` alone.
+//! A second implementation of a site's keys, shares and masks, written from `spec/protocol.md` alone.
 //!
 //! It calls nothing of the product, takes AES from another library, and makes each mask in one plain pass.
 
@@ -7,7 +7,7 @@ use aws_lc_rs::cipher::{AES_128, EncryptingKey, UnboundCipherKey};
 use curve25519_dalek::ristretto::CompressedRistretto;
 use curve25519_dalek::{RistrettoPoint, Scalar};
 
-const DOCUMENT: &str = include_str!("../../../../../docs/protocol.md");
+const DOCUMENT: &str = include_str!("../../../../../spec/protocol.md");
 
 pub type Key = [u8; 32];
 
@@ -131,7 +131,7 @@ fn add_mask(words: &mut [u64], row: usize, bits: usize, seed: [u8; 16], sign: u6
 }
 
 fn stream(label: &str, parts: &[&[u8]]) -> blake3::OutputReader {
-    assert!(DOCUMENT.contains(&format!("(\"{label}\";")), "docs/protocol.md has no label {label:?}");
+    assert!(DOCUMENT.contains(&format!("(\"{label}\";")), "spec/protocol.md has no label {label:?}");
     let mut hasher = blake3::Hasher::new_derive_key(&format!("wardround secagg v1 {label}"));
     hasher.update(&parts.concat()).finalize_xof()
 }

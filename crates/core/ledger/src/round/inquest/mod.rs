@@ -1,6 +1,6 @@
 //! An inquest follows a sum that does not open its commitments, and asks each counted site about one bad row.
 //!
-//! It outlives its round, and the study goes on beside it. `docs/proofs.md` has the rules and their reasons.
+//! It outlives its round, and the study goes on beside it. `spec/proofs.md` has the rules and their reasons.
 
 mod examine;
 mod questions;

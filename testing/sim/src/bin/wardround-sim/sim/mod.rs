@@ -131,7 +131,7 @@ fn check(folder: &Path, output: Output) -> Result<()> {
     let text =
         if broken.is_empty() { "the record keeps every promise".into() } else { violations.join("\n") };
     output.print(json!({ "violations": broken }), text)?;
-    ensure!(broken.is_empty(), "the run broke promises; docs/promises.md lists them");
+    ensure!(broken.is_empty(), "the run broke promises; spec/promises.md lists them");
     Ok(())
 }
 

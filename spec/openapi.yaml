@@ -1284,7 +1284,7 @@ components:
         accepted: {$ref: "#/components/schemas/Names"}
         withdrawn: {$ref: "#/components/schemas/Names"}
     Standing:
-      description: Where a site stands in the study. `docs/scheduling.md` explains each word.
+      description: Where a site stands in the study. `spec/scheduling.md` explains each word.
       enum: [clear, benched_for_validation, benched_for_strikes, suspended, suspect, unapproved, expired, convicted, revoked]
     SiteStatus:
       type: object
