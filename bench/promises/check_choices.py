@@ -56,7 +56,7 @@ def _check_figures(check: Check, trial: Trial, line: Row) -> None:
 
 
 def _follow(check: Check, trial: Trial) -> None:
-    """Counts the sites' votes as `docs/choosing-a-model.md` gives them."""
+    """Counts the sites' votes as `spec/choosing.md` gives them."""
     #: When the best version changed, and to which.
     bests: list[tuple[float, int | None]] = []
     misses, is_fresh, newest, kinds, scoring = 0, True, 0, list[str](), dict[int, bool]()

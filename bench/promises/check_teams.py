@@ -1,4 +1,4 @@
-"""The rules for teams, as `docs/teams.md` and `docs/revisions.md` give them. They need only an audit log."""
+"""The rules for teams, as `spec/teams.md` and `docs/revisions.md` give them. They need only an audit log."""
 
 import itertools
 from collections import defaultdict

@@ -3,7 +3,7 @@
 #     wardround init
 #     wardround dev -- Rscript train.R {site}
 #
-# docs/trainer.md specifies the messages. This handles models whose tensors are all float32.
+# spec/trainer-link.md specifies the messages. This handles models whose tensors are all float32.
 
 library(jsonlite)
 

@@ -18,7 +18,7 @@ Withholding alone would thus have cost ordinary studies their scores. There are 
 The review suggested centring the bins on the last round's scores. That does nothing for a first round or for a study that only scores a model. It would also let a coordinator zoom in on one patient's score. So the bins stay fixed.
 
 Equal scores needed more. A first model that gives everyone 0.5, or a model that says only yes or no, has all its records in one or two bins, so its bound is useless although its figure is exact. A site therefore names the scores that many of its records share,
-in [a small table](../../docs/metrics.md#the-words) whose sum shows whether all sites named the same one. Sums of the scores in each bin would have been simpler, but would give away the exact score of every patient who is alone in a bin.
+in [a small table](../../spec/metrics.md#the-words) whose sum shows whether all sites named the same one. Sums of the scores in each bin would have been simpler, but would give away the exact score of every patient who is alone in a bin.
 The Python package now sends scores as float64, because float32 made false ties of risks very near 1.
 
 A bin still has one word. The total of each class travels beside the bins, so a word that wraps is noticed, and the areas are withheld.

@@ -22,7 +22,7 @@ _BYTES_IN_A_RECORD = 1 << 16
 
 
 def encrypted_message(agent_key: bytes, message: memoryview) -> tuple[int, Iterator[bytes]]:
-    """The length and the pieces of a message that only the agent can read, as docs/trainer.md specifies."""
+    """The length and the pieces of a message that only the agent can read (spec/trainer-link.md)."""
     own = X25519PrivateKey.generate()
     public = own.public_key().public_bytes_raw()
     shared = own.exchange(X25519PublicKey.from_public_bytes(agent_key))

@@ -1,4 +1,4 @@
-"""The link to the site agent. docs/trainer.md specifies the messages."""
+"""The link to the site agent. spec/trainer-link.md specifies the messages."""
 
 from __future__ import annotations
 

@@ -1,7 +1,7 @@
 """The link to the agent under a launcher such as `srun`, which gives the script pipes and not the socket.
 
 Tasks come on standard input as they would on the socket. Answers share standard output with all that is
-printed, so they go as short, marked lines. docs/trainer.md specifies those. A launcher may store them,
+printed, so they go as short, marked lines. spec/trainer-link.md specifies those. A launcher may store them,
 so they are encrypted once a task has brought the agent's key.
 """
 

@@ -1,7 +1,7 @@
 """Memory that the agent shares for one task. A large model comes through it, and the update goes back.
 
 It is a few *slots*, each for one piece. Whoever receives offers free slots on a socket of their own, and the
-sender answers each offer with the piece that it has put there. docs/trainer.md specifies that.
+sender answers each offer with the piece that it has put there. spec/trainer-link.md specifies that.
 """
 
 from __future__ import annotations

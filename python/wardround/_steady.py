@@ -1,7 +1,7 @@
 """Keeps a model from deciding how long a trainer takes, in a study that protects single patients.
 
 A trainer that runs out of time leaves patients out, so one slow patient would displace many others.
-docs/privacy.md has the attack.
+spec/privacy.md has the attack.
 """
 
 from __future__ import annotations

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 #[serde(transparent)]
 pub struct Rho(pub f64);
 
-/// The conversion gets this share of delta. The rest pays for the rare events that `docs/privacy.md` lists.
+/// The conversion gets this share of delta. The rest pays for the rare events that `spec/privacy.md` lists.
 const SHARE_OF_DELTA: f64 = 0.999;
 
 /// How many steps each search takes. That is enough to reach the precision of a float.

@@ -3,7 +3,7 @@
 //!
 //! The alliance's root signs a study's [`Privacy`] terms. In each round a site draws its share of the [`Noise`], and commits
 //! to it. `wardround-encoding` clips, rotates and rounds the update that is added to it. Each upload spends some [`Rho`] of the
-//! hospital's budget. `docs/privacy.md` has the whole argument.
+//! hospital's budget. `spec/privacy.md` has the whole argument.
 
 mod accounting;
 mod noise;

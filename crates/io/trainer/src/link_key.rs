@@ -1,7 +1,7 @@
 //! Decrypts the messages that a trainer sends through a launcher, which may store them or carry them over a network.
 //!
 //! An encrypted message is a new X25519 public key, followed by *records* of AES-256-GCM. Each message has its own key,
-//! since any child process of the script may send one. `docs/trainer.md` specifies them.
+//! since any child process of the script may send one. `spec/trainer-link.md` specifies them.
 
 use std::io;
 

@@ -2,7 +2,7 @@
 //!
 //! It is a few *slots* in a file that has no name and lies on no disk, and it serves one task. Whoever receives offers free
 //! slots on a socket of its own, and the sender answers each offer with the number of the piece that it has put there.
-//! `docs/trainer.md` specifies that.
+//! `spec/trainer-link.md` specifies that.
 //!
 //! The agent never maps the slots. It copies each piece into its own memory before it looks at it, so a trainer that writes
 //! to a slot out of turn can only spoil the update that it is about to give anyway.

@@ -1,4 +1,4 @@
-//! The checker's own account of the best version and of the patience, after `docs/choosing-a-model.md`.
+//! The checker's own account of the best version and of the patience, after `spec/choosing.md`.
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,4 @@
-//! Decides which of a round's pooled numbers are hidden. `docs/metrics.md` states the rules and their limits.
+//! Decides which of a round's pooled numbers are hidden. `spec/metrics.md` states the rules and their limits.
 //!
 //! A count is *small* if it has fewer records than the least cell, or if only one or two sites added to it. Small counts
 //! are hidden. Unless the sites have blurred their counts, so are the numbers from which a small count would follow.
