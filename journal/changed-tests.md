@@ -2233,3 +2233,14 @@ A language model that wrote none of these changes read the changed tests from "T
 
 Beyond the design, the manual now admits two more things about large tensors. Their turned values are rounded once more to the model's format, which is of the size of the format noise, and we accept that. [A cancelled momentum](bugs/cancelled-momentum.md) misses the precision after about half the fall that it took before, and stays an open bug and no exception.
 [The threat model](../docs/threat-model.md#what-is-seen-beside-the-sum) also gained a leak: with ring rows, a failed check shows that some site's part of a piece was far larger than the sum. It names no site. **It has no test, and is not among the known issues.**
+
+## No step is saved unresolved
+
+[The fix](bugs/unresolved-steps.md) repeats a round where the verdict used to save it and name a tensor. No test excuses a tensor's error any more. These rows need a second reader.
+
+| Tests | Change |
+|---|---|
+| `a_site_cannot_buy_a_repeat_for_each_of_many_large_idle_tensors` | **Looser:** four repeats, from three. The fourth attempt used to be saved with a named tensor. Release 0.5.0 took five. |
+| `false_marks_and_inflated_steps_together_…` | **Looser:** 30 repeats in 60 versions, from 24, which is that one more in each of the six attacked versions. The limit on bits is unchanged. |
+| `false_samples_in_an_idle_tensor_…` | **Looser** for the larger lie, which takes five attempts and so a training. The smaller one must now take three, from four. |
+| The tests that expected a name, in `tiny_steps.rs`, `precision.rs`, `rounds.rs`, `odd_studies.rs` and `test_accuracy.py` | Stricter. They demand an accurate step. |

@@ -432,6 +432,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A restore from before the first round forgets the weights of a study that needs all its sites](restore-forgets-weights.md)
 - [A newcomer can be put beside sites that an earlier sum has shown](newcomer-beside-exposed-sites.md)
 - [An honest site that rebooted before each of two honest wraps was suspended](reboot-before-a-wrap.md)
+- [An extremely small step of a large tensor is saved outside its precision](unresolved-steps.md)
 
 ## Bugs that are open
 
@@ -451,7 +452,6 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A member could add about 40 MB of audit lines a day](member-fills-the-log.md)
 - [A missing site holds a round for a day, or a study of named sums for good](required-site-missing.md)
 - [A step misses its precision if the mean nearly cancels the server's momentum](cancelled-momentum.md)
-- [An extremely small step of a large tensor is saved outside its precision](unresolved-steps.md)
 - [Once all nodes have restarted, `status` forgets why an agent has exited](cause-is-forgotten.md)
 - [A named sum can show a single patient](sums-show-patients.md)
 - [A needed holder that withholds its shares is not shut out](unnamed-holders.md)

@@ -23,7 +23,7 @@ We made the bound fall half as fast after each such repeat. That gave 3 repeats 
 
 ## With false move marks
 
-**With [turned pieces](../turning.md#in-the-protocol)** a false sample does what a false mark did in a large tensor. It costs two uploads, and 192 bits a value in that tensor for one version, and has it named as unresolved. Nothing is spared any more, since no other large tensor gets digits.
+**With [turned pieces](../turning.md#in-the-protocol)** a false sample does what a false mark did in a large tensor. It costs two or three uploads, and [all the digits for that tensor's floor](unresolved-steps.md) for one version. Other large tensors get digits only after a fourth misfit, which costs a training, and only if they are at most four times as long.
 False samples can also cause up to three more uploads in every version. Small tensors keep all their digits for 8, 16, 32 and more versions once they have needed more twice. The rest of this section is about release 0.5.0.
 
 **How it shows.** A patched agent marks a tensor as moved that nobody moved, and picks another in each attempt. After three coarse sums, every tensor had its finest unit.

@@ -133,20 +133,20 @@ def test_a_large_model_keeps_to_its_precision_with_the_uploads_that_plan_foretel
     assert scripted.status()["encoding"]["repeated_rounds"] == 0
 
 
-def test_idle_rows_and_tensors_of_a_large_model_stay_and_a_step_that_no_unit_resolves_is_named(scripted):
+def test_idle_rows_and_tensors_of_a_large_model_stay_and_its_tiny_steps_are_accurate(scripted):
     scripted.open("""
         new["rows"][site::50] += 1e-3 * draw((20, 200), task.version, site)
         new["tiny"] += 1e-25 * draw(60_000, task.version, site)
-        new["too tiny"] += 1e-60 * draw(60_000, task.version, site)
+        new["tinier"] += 1e-60 * draw(60_000, task.version, site)
     """)
     shapes = {"rows": (1000, 200), "idle": 300_000, "tiny": 60_000}
     first = {name: np.zeros(shape, np.float32) for name, shape in shapes.items()}
-    scripted.play(1, first | {"too tiny": np.zeros(60_000)})
+    first["tinier"] = np.zeros(60_000)
+    scripted.play(1, first)
     saved = scripted.model(1)
-    for name in shapes:
+    for name in first:
         truth = np.mean([scripted.noted("new", 0, site)[name] for site in range(3)], 0, float)
         assert not saved[name][truth == 0].any() and (name == "idle" or error(saved[name], truth) < 1e-3)
-    assert scripted.audit("saved")[0]["unresolved"] == {"count": 1, "tensors": ["too tiny"]}
 
 
 def test_a_precision_out_of_range_is_refused(scripted):

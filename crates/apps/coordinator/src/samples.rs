@@ -194,7 +194,7 @@ fn documents() -> Samples {
         Sealed { round, sites },
         Confirmed { round },
         Opened { round, is_zero },
-        Saved { round, version, hash, parent, code, sites, clipped_sites, clip_norm, blurred_sites, metrics, epsilon_spent, zeroed_variances, unresolved },
+        Saved { round, version, hash, parent, code, sites, clipped_sites, clip_norm, blurred_sites, metrics, epsilon_spent, zeroed_variances },
         Recalibrated { round, cause },
         Aborted { round, reason },
         VersionsLost { after, version },

@@ -62,7 +62,6 @@ fn main() -> Result<(), Box<dyn Error>> {
                 training.worst_error(&saved.mean) / precision,
                 saved.attempts,
             );
-            assert!(saved.accepted.unresolved.is_empty());
         }
     }
     Ok(())

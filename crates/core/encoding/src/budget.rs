@@ -1,7 +1,7 @@
 //! How large rounding errors are, and how the signed precision is shared between the upload and the download.
 
 use wardround_plan::classes::root;
-use wardround_plan::{Extent, Format, LIFT, OptimizerKind, Tensors, Terms, power_of_two};
+use wardround_plan::{Extent, Format, LEAST_TAU, LIFT, OptimizerKind, Tensors, Terms, power_of_two};
 
 use crate::floats::lesser;
 use crate::scan::chunks;
@@ -41,9 +41,23 @@ pub(crate) fn error_in_units(sites: u32, len: usize) -> f64 {
     (sites.sqrt() * (root(len) + 6.0) / 2.0).min(sites * root(len))
 }
 
+/// Whether a site keeps this tensor's turned values in float64, and not in float32.
+///
+/// Turning spreads the rounding of a piece's large values over its small ones. In the mean that is no more than the format
+/// noise, but an adaptive optimizer magnifies the errors of the small ones.
+pub(crate) fn keeps_doubles(terms: &Terms, tensor: usize) -> bool {
+    terms.tensors[tensor].format == Format::Float64 || terms.optimizer == OptimizerKind::Adaptive
+}
+
 /// A bound on the relative error from turning a tensor and keeping it in floats.
-pub(crate) fn keeping_error(extent: &Extent) -> f64 {
-    power_of_two(if extent.format == Format::Float64 { -48 } else { -23 })
+pub(crate) fn keeping_error(terms: &Terms, tensor: usize) -> f64 {
+    power_of_two(if keeps_doubles(terms, tensor) { -48 } else { -23 })
+}
+
+/// Whether a tensor's values may be so far above `tau` that the optimizer would magnify even that error beyond the precision.
+pub(crate) fn is_spoiled_by_turning(terms: &Terms, tensor: usize) -> bool {
+    let most_error = keeping_error(terms, tensor) * terms.tensors[tensor].limit;
+    terms.optimizer == OptimizerKind::Adaptive && 2.0 * most_error / LEAST_TAU > in_step(terms)
 }
 
 /// The lifted norm of the error that is accepted in a tensor however small its step and its weights: half of the format's

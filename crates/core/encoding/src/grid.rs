@@ -14,9 +14,6 @@ use crate::turning::{Cut, Piece, WEIGHT_ROUNDING, Wishes, weight_of};
 /// The most that the norms of a cohort's weighted integers add up to. A proof takes `2^62`, and a word of 64 bits holds it.
 pub(crate) const LARGEST_NORM: f64 = 0.999 * power_of_two(62);
 
-/// The most further digits of a tensor that has pieces. A hostile site can call for them in any idle tensor.
-const MOST_DIGITS_OF_PIECES: usize = 2;
-
 /// An integer tensor's sum is rounded to this, or more finely.
 const COUNTER_RESOLUTION: f64 = power_of_two(-20);
 
@@ -36,8 +33,6 @@ pub(crate) struct Grid {
     pub unit: f64,
     /// How many further digits each value has.
     pub depth: usize,
-    /// No plan gives it more digits than these.
-    pub is_deepest: bool,
     /// What the integers are multiplied by in the proven norm.
     pub weight: u64,
     pub width: Width,
@@ -104,7 +99,7 @@ impl Grid {
 
     fn widest(role: Role, len: usize, unit: f64) -> Self {
         let width = Width::holding(u64::MAX);
-        Self { role, len, unit, depth: 0, is_deepest: false, weight: 1, width, true_width: width }
+        Self { role, len, unit, depth: 0, weight: 1, width, true_width: width }
     }
 
     /// The unit is a power of two, and the last digit's is at most 1, so whole numbers are exact.
@@ -161,13 +156,8 @@ impl Round<'_> {
         let (grid, extent) = (self.real(role, tensor, len, 1), &self.terms.tensors[tensor]);
         let per_error = 1.0 / error_in_units(self.cohort.sites, extent.len);
         let finest = budget::format_floor(extent) * per_error / (2.0 * self.cohort.total as f64);
-        let most = match role {
-            _ if self.bound == 0.0 => 0,
-            Role::WidePiece => grid.down_to(finest).depth.min(MOST_DIGITS_OF_PIECES),
-            _ => grid.down_to(finest).depth,
-        };
-        let depth = self.plan.digits_of(tensor).min(most);
-        Grid { depth, is_deepest: depth == most, ..grid }
+        let most = if self.bound == 0.0 { 0 } else { grid.down_to(finest).depth };
+        Grid { depth: self.plan.digits_of(tensor).min(most), ..grid }
     }
 
     fn real(&self, role: Role, tensor: usize, len: usize, weight: u64) -> Grid {

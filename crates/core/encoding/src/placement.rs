@@ -259,7 +259,7 @@ fn limit_depths(grids: &mut [Grid]) {
             return;
         }
         for grid in grids.iter_mut().filter(|grid| grid.role.is_real() && grid.depth > depth) {
-            (grid.depth, grid.is_deepest) = (depth, true);
+            grid.depth = depth;
         }
     }
 }

@@ -2,6 +2,8 @@
 
 use wardround_plan::{Extent, Terms};
 
+use crate::budget::is_spoiled_by_turning;
+
 /// The most values of a tensor that has 64 bits in any model. The norm of so few swings too widely to be forecast.
 const SMALL_TENSOR: usize = 1024;
 
@@ -40,6 +42,7 @@ pub(crate) fn roles(terms: &Terms) -> Vec<Role> {
         _ if !extent.is_real() => Role::Counter,
         _ if values <= terms.small_model || extent.len <= SMALL_TENSOR => Role::Wide,
         _ if terms.exact_tensors.binary_search(&tensor).is_ok() => Role::Wide,
+        _ if is_spoiled_by_turning(terms, tensor) => Role::Wide,
         _ => Role::Turned,
     };
     let mut roles = Vec::from_iter(terms.tensors.iter().enumerate().map(role));

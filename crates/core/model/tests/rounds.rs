@@ -103,12 +103,16 @@ fn a_round_whose_rounding_a_small_tau_would_magnify_is_repeated() {
     }
 }
 
-/// The turned values are kept in float32, whose rounding such a `tau` magnifies too.
+/// Turning spreads the rounding of the large values over the small ones, where such a `tau` magnifies it.
 #[test]
-fn a_step_that_no_unit_can_bring_within_the_precision_is_named() {
-    let mut twins = Twins::new(DType::F32, LEN, "name = 'FedAdam'\ntau = 1e-9");
-    twins.step([0, 1, 2].map(|site| normal(site, LEN, |index| if index < 1000 { 1e-2 } else { 1e-8 })));
-    assert!(twins.worst_error > 1e-3 && twins.study.unresolved.get() == 1);
+fn an_adaptive_step_is_accurate_however_far_the_largest_values_are_above_tau() {
+    for (tau, largest, limit) in [(1e-9, 1e-2, 1.0), (1e-6, 0.2, 1.0), (1e-6, 1e3, 1e4), (1e-6, 1e11, 1e12)] {
+        let mut twins = Twins::new(DType::F32, LEN, &format!("name = 'FedAdam'\ntau = {tau}"));
+        twins.study.limits = wardround_model::UpdateLimits::uniform(limit);
+        twins
+            .step([0, 1, 2].map(|site| normal(site, LEN, |index| if index < 1000 { largest } else { 1e-8 })));
+        assert!(twins.worst_error < 1e-3, "{} for {largest} under {tau}", twins.worst_error);
+    }
 }
 
 /// The first mean is wide here, since no later unit can remove its errors.

@@ -18,7 +18,7 @@ pub use plan::{Levels, Plan, RepeatCause, Words};
 pub use size::{LIFT, PieceSize, Size, power_of_two};
 pub use tensors::Tensors;
 pub use terms::{
-    BallotPart, ClipNorm, DEFAULT_OUTLIER_FACTOR, DEFAULT_PRECISION, Extent, Format, LIMIT_TOLERANCE,
-    NamedSum, NoiseScale, OUTLIER_FACTORS, OptimizerKind, PRECISIONS, SMALL_MODEL, Terms,
+    BallotPart, ClipNorm, DEFAULT_OUTLIER_FACTOR, DEFAULT_PRECISION, Extent, Format, LEAST_TAU,
+    LIMIT_TOLERANCE, NamedSum, NoiseScale, OUTLIER_FACTORS, OptimizerKind, PRECISIONS, SMALL_MODEL, Terms,
 };
 pub use weights::{LOPSIDED_RATIO, MAX_SITES, Weights, is_lopsided};

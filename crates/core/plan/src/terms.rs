@@ -18,6 +18,10 @@ pub const DEFAULT_OUTLIER_FACTOR: u32 = 4;
 /// The values of `outlier_factor` that a study may sign. Charters of releases up to 0.5.0 have the largest.
 pub const OUTLIER_FACTORS: RangeInclusive<u32> = 2..=45;
 
+/// The least `tau` that a study may sign. An adaptive optimizer divides the smallest updates by it. This is a thousand steps
+/// of a float32 weight of 0.01, and each site adds noise of up to half such a step.
+pub const LEAST_TAU: f64 = 1e-6;
+
 /// The most values of a model in which all tensors have 64 bits.
 pub const SMALL_MODEL: usize = 100_000;
 

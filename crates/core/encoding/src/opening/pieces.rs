@@ -28,6 +28,9 @@ const SPARE: f64 = 1.15;
 /// A tensor gets further digits before it needs them if its step may fall by less than this.
 const HEADROOM: f64 = 4.0;
 
+/// A tensor whose sum shows nothing of its step first gets at most so many digits. A float64 can need over thirty.
+const FIRST_DIGITS: u8 = 4;
+
 /// An attempt that only measures takes about as long as sending twice so many bits does.
 const CHEAP_BITS: usize = 1 << 22;
 const MOST_ROOM: usize = 3;
@@ -78,7 +81,7 @@ impl Opening<'_> {
         (CHEAP_BITS / values.max(1)).min(MOST_ROOM) as u8
     }
 
-    /// Examines the tensor that has the pieces `own`, unless nobody moved it. `levels` are the true ones.
+    /// Examines the tensor that has the pieces `own`, unless nobody moved it. `levels` are the true ones, lifted.
     pub(super) fn examine_pieces(
         &self,
         own: Range<usize>,
@@ -87,39 +90,46 @@ impl Opening<'_> {
         base: &dyn Tensors,
     ) -> Option<Finding> {
         let (terms, cut, grids) = (&self.encoding.terms, &self.encoding.cut, self.encoding.grids.pieces());
-        let (tensor, first) = (cut.pieces()[own.start].tensor, &grids[own.start]);
+        let tensor = cut.pieces()[own.start].tensor;
         // A piece that nobody moved is all zeros, which are not rounded.
         let has_moved = |index: usize| sampled[index] > 0.0 || levels[index] > 0.0;
         own.clone().find(|&index| has_moved(index))?;
         let error_with = |unit: &dyn Fn(usize) -> f64| {
             self.error_of_pieces(own.clone(), |index| if has_moved(index) { unit(index) } else { 0.0 })
         };
-        let of_rounding = error_with(&|index| grids[index].finest_unit() / LIFT);
-        let without_digits = error_with(&|_| self.encoding.sample_unit(tensor));
+        let of_rounding = error_with(&|index| grids[index].finest_unit());
+        let without_digits = error_with(&|_| self.encoding.sample_unit(tensor) * LIFT);
 
         let (extent, norm) = (&terms.tensors[tensor], cut.norm(own.clone(), |index| levels[index]));
-        let of_keeping = budget::keeping_error(extent) * norm;
+        let of_keeping = budget::keeping_error(terms, tensor) * norm;
         let (error, signal) = (of_rounding + of_keeping, (norm - of_rounding - of_keeping).max(0.0));
         let for_mean = budget::in_mean(terms) * signal;
-        let tolerated = for_mean.min(budget::in_step(terms) * root(extent.len) / sensitivity.abs());
+        let tolerated = for_mean.min(budget::in_step(terms) * root(extent.len) * LIFT / sensitivity.abs());
         // Units that are finer than the floats which the sites keep would gain nothing.
         let wanted = (tolerated - of_keeping).max(of_keeping);
         // Most steps are far above the proof's unit, and then the model need not be read.
         let is_tiny = HEADROOM * without_digits > wanted || error > tolerated;
-        let floor = if is_tiny { budget::floor(extent, base, tensor) / LIFT } else { 0.0 };
-        let may_deepen = !first.is_deepest && self.forecast.planner.may_deepen();
+        let floor = if is_tiny { budget::floor(extent, base, tensor) } else { 0.0 };
         let need = match of_rounding > wanted.max(floor) {
-            true if !is_finest(&grids[own]) => Need::FinerUnits,
-            true if may_deepen => Need::Digits,
-            _ if error > tolerated.max(floor) => Need::Unresolved,
-            _ => Need::Nothing,
+            false => Need::Nothing,
+            true if is_finest(&grids[own.clone()]) => Need::Digits,
+            true => Need::FinerUnits,
         };
+        let digits = digits_for(without_digits, wanted.max(floor) / HEADROOM);
+        let is_first_guess = signal == 0.0 && grids[own.start].depth < FIRST_DIGITS.into();
         Some(Finding {
             need,
-            digits: digits_for(without_digits, wanted.max(floor) / HEADROOM),
+            digits: if is_first_guess { digits.min(FIRST_DIGITS) } else { digits },
             download_error: budget::left_for_download(terms, error / signal),
             optimizer_bits: if signal > 0.0 { bits_for(for_mean / wanted) } else { 0 },
         })
+    }
+
+    /// The digits with which the tensor that has the pieces `own` errs by less than its floor, whatever its step is.
+    pub(super) fn digits_for_floor(&self, own: Range<usize>, base: &dyn Tensors) -> u8 {
+        let tensor = self.encoding.cut.pieces()[own.start].tensor;
+        let error = self.error_of_pieces(own, |_| self.encoding.sample_unit(tensor) * LIFT);
+        digits_for(error, budget::floor(&self.encoding.terms.tensors[tensor], base, tensor) / HEADROOM)
     }
 
     /// If only a part of the cohort is counted, the sum is smaller than the mean, and the next one is likely to be so too.

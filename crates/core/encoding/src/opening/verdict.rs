@@ -15,6 +15,9 @@ const HEADROOM: f64 = 256.0;
 /// A site holds these to what the least number of the tensor's format can need.
 const ALL_DIGITS: u8 = u8::MAX;
 
+/// To cause one more late misfit, a hostile site needs an idle tensor that is over this many times as long as the last.
+const NOT_FAR_LONGER: usize = 4;
+
 /// A mean that can be saved.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Accepted {
@@ -23,8 +26,6 @@ pub struct Accepted {
     /// For each tensor, the share of its step's norm by which [`compact::round`](crate::compact::round) may move it. It is 0
     /// for a tensor that must go as it is.
     pub download_errors: Vec<f64>,
-    /// The tensors whose steps may miss the precision, although no further attempt would help.
-    pub unresolved: Vec<usize>,
 }
 
 /// What a sum shows of one tensor that moved.
@@ -43,8 +44,6 @@ pub(super) enum Need {
     Nothing,
     FinerUnits,
     Digits,
-    /// Nothing that a plan can give.
-    Unresolved,
 }
 
 impl Opening<'_> {
@@ -75,11 +74,12 @@ impl Opening<'_> {
         let (encoding, (marks, sampled)) = (self.encoding, self.read_samples(samples)?);
         let (grids, cut) = (&encoding.grids, &encoding.cut);
         let (of_pieces, of_others) = sizes.split_at(encoding.placement.sent.len());
-        let (mut levels, mut norms) = (vec![0.0; sampled.len()], vec![0.0; marks.len()]);
+        let (mut lifted_levels, mut norms) = (vec![0.0; sampled.len()], vec![0.0; marks.len()]);
         for (&array, size) in encoding.placement.sent.iter().zip(of_pieces) {
-            levels[grids.piece_of(array).expect("it is a piece")] =
-                size.norm / LIFT / root(grids.arrays[array].len);
+            lifted_levels[grids.piece_of(array).expect("it is a piece")] =
+                size.norm / root(grids.arrays[array].len);
         }
+        let levels = Vec::from_iter(lifted_levels.iter().map(|level| level / LIFT));
         for size in of_others {
             if let Some(norm) = norms.get_mut(size.tensor as usize) {
                 *norm = hypotenuse(*norm, size.norm);
@@ -93,19 +93,17 @@ impl Opening<'_> {
         };
         let mut findings = Vec::from_iter(norms.into_iter().enumerate().map(examine));
         for (tensor, own) in cut.tensors() {
-            findings[tensor] = self.examine_pieces(own, [&sampled, &levels], sensitivity(tensor), base);
+            findings[tensor] =
+                self.examine_pieces(own, [&sampled, &lifted_levels], sensitivity(tensor), base);
         }
         let optimizer_bits = findings.iter().flatten().map(|it| it.optimizer_bits).max().unwrap_or(0);
-        let needing = |need: Need| {
-            Vec::from_iter(
-                (0..findings.len()).filter(|&it| findings[it].as_ref().is_some_and(|it| it.need == need)),
-            )
-        };
-        let (mut next, needs_digits) = (self.forecast.clone(), !needing(Need::Digits).is_empty());
-        if needs_digits || !needing(Need::FinerUnits).is_empty() {
+        // Under a bound of zero every site has proven zeros, which no unit rounds.
+        let needs = |need: Need| encoding.bound > 0.0 && findings.iter().flatten().any(|it| it.need == need);
+        let (mut next, needs_digits) = (self.forecast.clone(), needs(Need::Digits));
+        if needs_digits || needs(Need::FinerUnits) {
             next.planner.optimizer_bits = optimizer_bits.max(next.planner.optimizer_bits);
             if needs_digits {
-                next.note_digits(self.more_digits(&findings));
+                next.note_digits(self.more_digits(&findings, base));
             }
             return Err(self.misfit(next, &levels));
         }
@@ -136,7 +134,7 @@ impl Opening<'_> {
             None => 0.0,
         };
         let download_errors = findings.iter().enumerate().map(download_error).collect();
-        Ok(Accepted { next, download_errors, unresolved: needing(Need::Unresolved) })
+        Ok(Accepted { next, download_errors })
     }
 
     /// For each tensor without pieces, the most by which rounding to its unit can move one element of the mean.
@@ -175,13 +173,8 @@ impl Opening<'_> {
         if HEADROOM * without_digits > tolerated {
             tolerated = tolerated.max(budget::floor(&terms.tensors[tensor], base, tensor));
         }
-        let need = match error > tolerated {
-            false => Need::Nothing,
-            true if grid.is_deepest => Need::Unresolved,
-            true => Need::Digits,
-        };
         Finding {
-            need,
+            need: if error > tolerated { Need::Digits } else { Need::Nothing },
             digits: digits_for(without_digits, tolerated / HEADROOM),
             download_error: 0.0,
             optimizer_bits: 0,
@@ -190,10 +183,26 @@ impl Opening<'_> {
 
     /// Each tensor gets what this sum needed. A hostile site could pick another tensor for each attempt, so if digits have been
     /// needed lately, those without pieces get all that a site accepts.
-    fn more_digits(&self, findings: &[Option<Finding>]) -> Vec<u8> {
-        self.digits(findings, |tensor, finding, before| match self.encoding.grids.arrays[tensor].role {
+    ///
+    /// Those with pieces are too long for that. But once the words are wide for their misfits, each further one gives the digits
+    /// for their floors to all that are not far longer than the one which caused it.
+    fn more_digits(&self, findings: &[Option<Finding>], base: &dyn Tensors) -> Vec<u8> {
+        let (encoding, mut least) = (self.encoding, vec![0; findings.len()]);
+        if !self.forecast.planner.may_deepen() {
+            let len = |tensor: usize| encoding.terms.tensors[tensor].len;
+            let is_needy =
+                |&tensor: &usize| findings[tensor].as_ref().is_some_and(|it| it.need == Need::Digits);
+            let longest = (0..findings.len()).filter(is_needy).map(len).max().unwrap_or(0);
+            for (tensor, own) in encoding.cut.tensors().filter(|it| len(it.0) <= NOT_FAR_LONGER * longest) {
+                least[tensor] = self.digits_for_floor(own, base);
+            }
+        }
+        self.digits(findings, |tensor, finding, before| match encoding.grids.arrays[tensor].role {
             Role::Wide if self.forecast.planner.keeps_digits() => ALL_DIGITS,
-            _ => finding.filter(|it| it.need != Need::FinerUnits).map_or(0, |it| it.digits).max(before),
+            _ => {
+                let own = finding.filter(|it| it.need != Need::FinerUnits).map_or(0, |it| it.digits);
+                own.max(before).max(least[tensor])
+            }
         })
     }
 
@@ -208,7 +217,7 @@ impl Opening<'_> {
         })
     }
 
-    /// The repeat after a sum with these `levels`. After the last misfit that a version may have, no tensor can cause another.
+    /// The repeat after a sum with these `levels`. Once the words are wide, no tensor without pieces can cause another.
     fn misfit(&self, mut next: Forecast, levels: &[f64]) -> Repeat {
         next.note_misfit(self.shown(levels, next.planner.optimizer_bits));
         if !next.planner.may_deepen() {

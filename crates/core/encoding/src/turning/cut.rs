@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use wardround_plan::Terms;
 
+use crate::floats::power_of_two_in;
 use crate::role::{Role, roles};
 
 pub(crate) const SHORTEST: usize = 1 << 10;
@@ -65,7 +66,13 @@ impl Cut {
 
     /// The norm of these pieces, if each had this root mean square.
     pub(crate) fn norm(&self, pieces: Range<usize>, level: impl Fn(usize) -> f64) -> f64 {
-        pieces.map(|index| self.pieces[index].len as f64 * (level(index) * level(index))).sum::<f64>().sqrt()
+        // A lifted level has no square, and nor has a tiny one. Dividing by a power of two changes no digit.
+        let scale = power_of_two_in(pieces.clone().map(&level).fold(f64::MIN_POSITIVE, f64::max));
+        let squares = |index: usize| {
+            let level = level(index) / scale;
+            self.pieces[index].len as f64 * (level * level)
+        };
+        pieces.map(squares).sum::<f64>().sqrt() * scale
     }
 }
 

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use multiversion::multiversion;
 use rayon::prelude::*;
-use wardround_plan::{Format, Tensors};
+use wardround_plan::{Format, LIFT, Tensors};
 use wardround_words::Stream;
 
 use super::cut::{Cut, Piece, SHORTEST};
@@ -114,6 +114,8 @@ impl Job<'_> {
         old.resize(OLD_AT_ONCE, 0.0);
         let (signs, noise) = (self.rotation.signs(index, piece, for_signs), self.noises[piece.tensor]);
         let (mut sizes, mut largest) = (Sizes::default(), 0f64);
+        // The values are lifted while they are turned, so that the least float64 ones keep their digits.
+        let factor = normalizer(piece) * LIFT;
         let turned = hadamard.transform(piece.len, |start, block| {
             // The filling's update is zero, so it gets no noise, whatever is left in `old`.
             let first = piece.first + start;
@@ -124,7 +126,7 @@ impl Job<'_> {
             widen(&values[start..][..BLOCK], block);
             (sizes, largest) = (sizes.and(noise.sizes(block, old, spare)), largest.max(peak(block)));
             let random = self.noise_words.words(piece.tensor, first, BLOCK, for_noise);
-            noise_and_flip(block, old, random, noise, &signs[start / SIGNS..], normalizer(piece));
+            noise_and_flip(block, old, random, noise, &signs[start / SIGNS..], factor);
         });
         Measure { sizes, squares: keep(turned, values), peak: largest }
     }
@@ -188,13 +190,13 @@ fn noise_and_flip(
     }
 }
 
-/// Stores turned values, and returns the sum of their squares as they are stored.
+/// Stores lifted turned values, and returns the sum of their squares as they are stored.
 #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
 fn keep<T: Float>(turned: &[f64], kept: &mut [T]) -> f64 {
     let mut sums = [0.0; 32];
     for (turned, kept) in turned.as_chunks::<32>().0.iter().zip(kept.as_chunks_mut::<32>().0) {
         for ((sum, &turned), kept) in sums.iter_mut().zip(turned).zip(kept) {
-            *kept = T::nearest_to(turned);
+            *kept = T::nearest_to(turned * (1.0 / LIFT));
             *sum += (*kept).into() * (*kept).into();
         }
     }

@@ -7,6 +7,7 @@ use wardround_plan::{Extent, Format, Tensors};
 use wardround_words::Stream;
 use zeroize::Zeroizing;
 
+use crate::budget::keeps_doubles;
 use crate::encoding::Encoding;
 use crate::error::UpdateError;
 use crate::floats::{peak, squares};
@@ -76,7 +77,7 @@ impl Encoding {
         let mut tensors = vec![Floats::Single(Vec::new()); extents.len()];
         for (tensor, _) in self.cut.tensors() {
             tensors[tensor] = match take(tensor) {
-                Floats::Single(values) if extents[tensor].format == Format::Float64 => {
+                Floats::Single(values) if keeps_doubles(&self.terms, tensor) => {
                     Floats::Double(values.into_iter().map(f64::from).collect())
                 }
                 values => values,

@@ -61,11 +61,7 @@ pub struct Alliance {
     pub repeats: Vec<(u64, RepeatCause)>,
     /// The last version whose size reports called for another bound.
     pub new_bound_in: u64,
-    /// The large tensors that no honest site moves. A hostile one can have them named.
-    pub idle: Vec<usize>,
-    /// The tensors that the verdict has named, each with its version.
-    pub unresolved: Vec<(u64, usize)>,
-    /// The largest relative error in any other tensor of a saved step.
+    /// The largest relative error in any tensor of a saved step.
     pub error: f64,
 }
 
@@ -116,8 +112,6 @@ impl Alliance {
             version: 1,
             repeats: Vec::new(),
             new_bound_in: 0,
-            idle: Vec::new(),
-            unresolved: Vec::new(),
             error: 0.0,
         }
     }
@@ -207,11 +201,6 @@ impl Alliance {
     #[track_caller]
     pub fn assert_accurate(&self, most_repeats: usize) {
         assert!(self.error <= self.terms.precision, "the error is {:e}", self.error);
-        assert!(
-            self.unresolved.iter().all(|(_, tensor)| self.idle.contains(tensor)),
-            "{:?}",
-            self.unresolved
-        );
         assert!(self.repeats.len() <= most_repeats, "{:?}", self.repeats);
     }
 
@@ -318,9 +307,7 @@ impl Alliance {
             compact::round(step, accepted.download_errors[tensor], &mut bytes);
             let limit = self.terms.tensors[tensor].limit;
             let error = relative_error(step, &Vec::from_iter(truth.iter().map(|it| it.clamp(-limit, limit))));
-            if accepted.unresolved.contains(&tensor) {
-                self.unresolved.push((self.version, tensor));
-            } else if self.terms.tensors[tensor].is_real() {
+            if self.terms.tensors[tensor].is_real() {
                 self.error = self.error.max(error);
             }
         }

@@ -80,7 +80,7 @@ fn a_site_that_wraps_a_sum_whenever_it_can_buys_ever_fewer_repeats() {
 fn false_marks_on_one_idle_tensor_after_another_buy_ever_fewer_repeats() {
     for (small_model, attempts) in [(0, 1), (0, 9), (100_000, 9)] {
         let mut alliance = Alliance::new(&[100; 3], &[[1100; 2].as_slice(), &[10; 28]].concat(), 1.0);
-        (alliance.terms.small_model, alliance.idle) = (small_model, vec![1]);
+        alliance.terms.small_model = small_model;
         // It inflates all idle tensors but one, so that the history forgets how fine they had to be.
         let target = |task: crate::alliance::Task| {
             1 + (7 * task.version + task.attempt.min(attempts - 1)) as usize % 29
@@ -125,8 +125,7 @@ fn false_marks_and_inflated_steps_together_never_make_an_upload_five_times_as_lo
         let mark = |task, encoding: &Encoding, sent: &mut Sent| sent.mark(encoding, target(task));
         let most = (0..60).map(|_| alliance.save_with(&trainers, mark).bits_up).fold(0.0, f64::max);
         assert!(alliance.repeats.len() > 3 && most <= 4.5 * usual, "{most} bits a value, against {usual}");
-        alliance.idle = (2..2 + idle.len()).collect();
-        alliance.assert_accurate(24);
+        alliance.assert_accurate(30);
     }
 }
 
@@ -151,8 +150,7 @@ fn a_site_cannot_buy_a_repeat_for_each_of_many_large_idle_tensors() {
         .trainers(|task, tensor| 1e-3 * f64::from(tensor < 64 || task.site == 0 && tensor != target(task)));
     alliance.run(3, |_, _| 1e-3);
     alliance.save_with(&trainers, |task, encoding, sent| sent.mark(encoding, target(task)));
-    alliance.idle = (64..128).collect();
-    alliance.assert_accurate(3);
+    alliance.assert_accurate(4);
 }
 
 #[test]
@@ -164,7 +162,6 @@ fn a_site_cannot_cancel_the_marks_of_others_and_a_false_one_costs_few_repeats() 
         for _ in 0..20 {
             alliance.save_with(&trainers, |_, _, sent| sent.samples[1..].fill(forged));
         }
-        alliance.idle = Vec::from_iter((step == 0.0).then_some(1));
         alliance.assert_accurate(3);
     }
 }
@@ -260,7 +257,7 @@ fn a_site_that_swings_the_median_report_buys_ever_fewer_repeats() {
         // Under the largest limit the small steps are next to nothing, and the sum of a lone large one would stay closed.
         let (small, large) = if limit < 1e8 { (3, 1) } else { (5, 3) };
         let mut alliance = Alliance::new(&vec![weight; small + large], &[1100, frozen], limit);
-        (alliance.terms.clip_norm, alliance.idle) = (ClipNorm::None, vec![1]);
+        alliance.terms.clip_norm = ClipNorm::None;
         let trainers = alliance
             .trainers(|task, tensor| f64::from(tensor == 0) * if task.site < small { 1e-6 } else { 1e-3 });
         for _ in 0..200 {
@@ -300,7 +297,7 @@ fn one_false_mark_or_tiny_step_in_a_frozen_tensor_makes_uploads_longer_than_a_mo
 #[test]
 fn a_false_mark_that_is_renewed_buys_ever_fewer_repeats_or_in_a_large_tensor_two_each_time() {
     for (period, len) in [(9, 1000), (10, 1000), (18, 1000), (19, 1000), (9, 1200)] {
-        let mut alliance = Alliance { idle: vec![1], ..Alliance::new(&[100; 4], &[1100, len], 1.0) };
+        let mut alliance = Alliance::new(&[100; 4], &[1100, len], 1.0);
         let trainers = alliance.trainers(|_, tensor| [1e-3, 0.0][tensor]);
         for _ in 0..200 {
             alliance.save_with(&trainers, |task, encoding, sent| {

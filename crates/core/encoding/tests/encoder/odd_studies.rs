@@ -50,15 +50,7 @@ fn play(seed: u64) {
             };
             let allowed =
                 alliance.terms.precision * norm(truth.iter().copied()) + noise * (extent.len as f64).sqrt();
-            let is_named = alliance.unresolved.contains(&(alliance.version - 1, tensor));
-            assert!(
-                !is_named || extent.len > 1024 && (is_marking || sizes[tensor] < 1e-25 * extent.limit),
-                "seed {seed}"
-            );
-            assert!(
-                is_named || error <= allowed,
-                "seed {seed}, tensor {tensor} {extent:?}: {error:e} of {allowed:e}"
-            );
+            assert!(error <= allowed, "seed {seed}, tensor {tensor} {extent:?}: {error:e} of {allowed:e}");
         }
     }
     let repeats = alliance.repeats.iter().filter(|(_, cause)| *cause != RepeatCause::NoMedian);

@@ -31,24 +31,49 @@ fn a_float64_step_is_accurate_even_if_float32_cannot_hold_it() {
 }
 
 #[test]
-fn a_large_tensor_whose_step_is_too_small_for_its_digits_is_named_in_every_version() {
-    for (format, limit, tiny) in
-        [(Format::Float64, 4.0, 1e-50), (Format::Float64, 4.0, 1e-315), (Format::Float32, 1e30, 1e-44)]
-    {
-        let mut alliance = Alliance::new(&UNEVEN, &[1100, 40], limit);
+fn a_tiny_step_of_a_large_tensor_is_accurate_in_either_format_under_any_limit() {
+    let doubles = [(4.0, 1e-50), (4.0, 1e-160), (1e-30, 1e-300), (1e30, 1e-315), (4.0, 1e-319)];
+    let singles = [(1e12, 1e-33), (1e30, 1e-40)];
+    let cases =
+        doubles.map(|it| (Format::Float64, it)).into_iter().chain(singles.map(|it| (Format::Float32, it)));
+    for (format, (limit, tiny)) in cases {
+        let mut alliance = Alliance::new(&UNEVEN, &[5000, 1, 40], limit);
+        alliance.terms.row_lens = vec![100];
         alliance.terms.tensors.iter_mut().for_each(|extent| extent.format = format);
-        alliance.run(3, |_, _| tiny);
-        assert_eq!(alliance.unresolved, [(1, 0), (2, 0), (3, 0)], "{tiny:e}");
+        let saved = alliance.run(3, |_, _| tiny);
+        assert!(relative_error(&saved.step[0], &saved.truth[0]) <= 1e-3, "{tiny:e}");
+        alliance.assert_accurate(2);
     }
 }
 
+/// All digits of a float64 take 270 bytes, so a sum that shows nothing first gets those that a float32 can need.
 #[test]
-#[should_panic(expected = "known issue: unresolved-steps")]
-fn a_tiny_float64_step_of_a_large_tensor_is_accurate() {
-    let mut alliance = Alliance::new(&UNEVEN, &[1100, 1, 40], 4.0);
-    alliance.terms.tensors.iter_mut().for_each(|extent| extent.format = Format::Float64);
-    let saved = alliance.run(3, |_, _| 1e-50);
-    assert!(relative_error(&saved.step[0], &saved.truth[0]) <= 1e-3, "known issue: unresolved-steps");
+fn a_large_float64_tensor_gets_all_its_digits_only_if_four_were_too_few() {
+    let bits = [1e-25, 1e-100].map(|tiny| {
+        let mut alliance = Alliance::new(&UNEVEN, &[1024, 20_480], 4.0);
+        alliance.terms.tensors[1].format = Format::Float64;
+        let bits = [(); 2].map(|()| alliance.run(1, |_, tensor| [1e-3, tiny][tensor]).bits_up);
+        alliance.assert_accurate(2);
+        bits
+    });
+    assert!(bits[0][0] < 5.0 * 64.0 && bits[0][1] < 3.0 * 64.0, "{bits:?}");
+    assert!(bits[1][0] > 30.0 * 64.0 && bits[1][1] < 12.0 * 64.0, "{bits:?}");
+}
+
+/// A hostile site uses up the version's three misfits before the words show that the honest step needs digits.
+#[test]
+fn a_tiny_step_of_a_large_tensor_is_accurate_after_three_misfits() {
+    let mut alliance = Alliance::new(&UNEVEN, &[3000, 3000], 1.0);
+    alliance.run(2, |_, _| 1e-3);
+    let trainers = alliance.trainers(|_, tensor| [1e-3, 1e-25][tensor]);
+    let saved = alliance.save_with(&trainers, |task, _, sent| {
+        if task.attempt < 3 {
+            sent.samples[2] = i64::MAX >> (20 * (task.attempt % 2));
+        }
+    });
+    assert!(relative_error(&saved.step[1], &saved.truth[1]) <= 1e-3);
+    assert_eq!(alliance.repeats.len(), 4);
+    alliance.assert_accurate(4);
 }
 
 #[test]

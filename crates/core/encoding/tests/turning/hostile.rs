@@ -45,8 +45,9 @@ fn false_samples_cost_uploads_and_no_precision() {
 #[test]
 fn false_samples_in_an_idle_tensor_stop_no_study_and_move_nothing() {
     let lies: [fn(&mut [i64]); 2] = [|it| it[0] += 1, |it| it[0] += 1 << 40];
-    for falsify in lies {
-        let (mut study, mut rng) = (Study { falsify, ..Study::new(terms([4096, 4096], 0.001)) }, rng(0));
+    for (falsify, most_attempts) in lies.into_iter().zip([3, 5]) {
+        let (mut study, mut rng) =
+            (Study { falsify, most_attempts, ..Study::new(terms([4096, 4096], 0.001)) }, rng(0));
         let training =
             Training::of(&study, 0, (0..3).map(|_| (vec![vec![0.0; 4096], normal(&mut rng, 4096, 1e-3)], 1)));
         let saved = study.save(&training);

@@ -58,7 +58,6 @@ fn odd_sums_keep_the_precision_in_any_order() {
             let sites = (0..10).map(|site| (vec![odd(site, &shared, &mut rng)], 7));
             let training = Training::of(&study, seed as u64, sites);
             let mut saved = study.save(&training);
-            assert!(saved.accepted.unresolved.is_empty(), "{name}");
             assert!(training.worst_error(&saved.mean) <= 0.95 * precision, "{name} at {precision}");
             compact::round(&mut saved.mean[0], saved.accepted.download_errors[0], &mut Vec::new());
             assert!(training.worst_error(&saved.mean) <= precision, "{name}, after the download");
@@ -224,15 +223,14 @@ fn float64_keeps_digits_that_float32_would_lose() {
 }
 
 #[test]
-fn a_step_that_is_too_small_for_the_proofs_unit_gets_digits_and_one_that_is_too_small_for_those_is_named() {
-    for (size, unresolved) in [(1e-15, vec![]), (1e-30, vec![]), (1e-38, vec![1])] {
+fn a_step_that_is_too_small_for_the_proofs_unit_gets_digits() {
+    for size in [1e-15, 1e-30, 1e-38] {
         let (mut study, mut rng) = (Study::new(terms([4096, 4096], 0.001)), rng(7));
         let mut update = || vec![normal(&mut rng, 4096, 1e-3), normal(&mut rng, 4096, size)];
         let training = Training::of(&study, 0, (0..3).map(|_| (update(), 1)));
         let saved = study.save(&training);
         assert_eq!(saved.ends(), [End::Misfit, End::TooCoarse, End::Saved]);
-        assert_eq!(training.worst_error(&saved.mean) <= 0.001, unresolved.is_empty());
-        assert_eq!(saved.accepted.unresolved, unresolved);
+        assert!(training.worst_error(&saved.mean) <= 0.001);
     }
 }
 

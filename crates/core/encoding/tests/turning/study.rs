@@ -24,6 +24,8 @@ pub struct Study {
     pub absent: Vec<u32>,
     /// What a hostile site does to the sum of the pieces' samples.
     pub falsify: fn(&mut [i64]),
+    /// The attempts that a version may take. After four, the sites would have to train again.
+    pub most_attempts: usize,
 }
 
 pub struct Training {
@@ -75,6 +77,7 @@ impl Study {
             forecast: Forecast::default(),
             absent: Vec::new(),
             falsify: |_| (),
+            most_attempts: 4,
         }
     }
 
@@ -91,7 +94,7 @@ impl Study {
         let (counted, mut attempts, mut bits) = (training.weights(), Vec::new(), 0);
         let cohort =
             Weights::of(training.sites.iter().map(|it| it.weight).chain(self.absent.iter().copied()));
-        for _ in 0..4 {
+        for _ in 0..self.most_attempts {
             self.forecast.plan.rotation = training.rotation;
             let encoding = Encoding::new(&self.terms, &self.forecast.plan, cohort).unwrap();
             let width = (!encoding.only_measures()).then(|| encoding.layout().row(0).word_bits.into());

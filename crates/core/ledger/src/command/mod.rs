@@ -18,7 +18,7 @@ use wardround_proofs::{Layout, Limits, OpenedMasks};
 use wardround_protocol::release::Format;
 use wardround_protocol::{
     AbortReason, Authorship, Charter, Conviction, Edges, Operation, Refusal, RoundId, Settings, SiteMessage,
-    SiteTimes, Unresolved, Upload, UploadSize, Version, WrongSecret,
+    SiteTimes, Upload, UploadSize, Version, WrongSecret,
 };
 use wardround_secagg::{Pass, RingIndex};
 
@@ -285,7 +285,6 @@ pub struct NewVersion {
     pub clip_norm: Option<f32>,
     pub blurred_sites: u32,
     pub zeroed_variances: u64,
-    pub unresolved: Option<Unresolved>,
     pub upload: UploadSize,
     pub metrics: Option<Metrics>,
     /// How the sites have voted on the version before it, if enough of them have.

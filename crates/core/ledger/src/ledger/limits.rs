@@ -65,7 +65,7 @@ impl Command {
                 evidence.iter().try_for_each(|wrong| serde_json::to_writer(Room(room), &Packed::from(wrong)))
             }
             Self::Decide { decision: Decision::Save(new), .. } => {
-                serde_json::to_writer(Room(room), &(&new.metrics, &new.unresolved))
+                serde_json::to_writer(Room(room), &new.metrics)
             }
             _ => serde_json::to_writer(Room(room), self),
         };

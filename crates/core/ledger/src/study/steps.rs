@@ -306,7 +306,6 @@ impl Study {
             clip_norm: new.clip_norm,
             blurred_sites: (new.blurred_sites > 0).then_some(new.blurred_sites),
             zeroed_variances: (new.zeroed_variances > 0).then_some(new.zeroed_variances),
-            unresolved: new.unresolved.clone(),
             metrics: new.metrics.clone(),
             epsilon_spent: self.privacy_spent().map(|spent| spent.epsilon_spent),
         });

@@ -1,8 +1,6 @@
 //! A study without masks or proofs: each site encodes its update, and the sum of the integers makes the next version.
 #![allow(dead_code, reason = "each test program uses a part")]
 
-use std::cell::Cell;
-
 use wardround_encoding::{Contribution, Encoding, IdleRows, Repeat, Review, SAMPLE_WIDTH, Trained};
 use wardround_model::{Model, Next, Optimizer, Parent, ServerStep, Stepper, Update, UpdateLimits};
 use wardround_plan::{DEFAULT_PRECISION, Forecast, RepeatCause, Weights};
@@ -19,8 +17,6 @@ pub struct Study {
     pub precision: f64,
     pub forecast: Forecast,
     pub repeats: Vec<RepeatCause>,
-    /// How many tensors the verdicts have named as unresolved.
-    pub unresolved: Cell<usize>,
 }
 
 impl Study {
@@ -34,7 +30,6 @@ impl Study {
             precision,
             forecast: Forecast::default(),
             repeats: Vec::new(),
-            unresolved: Cell::new(0),
         }
     }
 
@@ -92,7 +87,6 @@ impl Study {
         let figures = stepper.measure(&mean(IdleRows::Kept), strips).unwrap();
         let sensitivities = figures.sensitivities(terms.tensors.len());
         let accepted = opening.judge(&figures.sizes, &samples, &self.model, &sensitivities)?;
-        self.unresolved.update(|count| count + accepted.unresolved.len());
         let (rounding, errors) = (opening.most_rounding(), accepted.download_errors);
         let next = stepper.take(&mean(IdleRows::Cleared), strips, &rounding, &errors).unwrap();
         assert!(shared_out(stepper, &encoding, &sum, &rounding, &errors) == next);

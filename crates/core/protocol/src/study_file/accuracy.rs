@@ -1,6 +1,7 @@
 //! The studies that are not signed, because their steps could not be accurate.
 
 use wardround_model::{Optimizer, Real};
+use wardround_plan::LEAST_TAU;
 
 use super::Definition;
 use crate::Hyperparameters;
@@ -29,10 +30,6 @@ pub enum Inaccurate {
 const WIDEST_DEFAULT: f32 = 1e6;
 /// The variance of a measure in large units needs more.
 const WIDEST_BY_NAME: f32 = 1e12;
-
-/// An adaptive optimizer divides the smallest updates by tau. This is a thousand steps of a float32 weight of 0.01, and
-/// each site adds noise of up to half such a step.
-const LEAST_TAU: f64 = 1e-6;
 
 /// Yogi's second moment jumps up or down by `1 - beta2` times the squared mean, according to which of the two is greater.
 /// Where they are nearly equal, rounding decides the direction.

@@ -68,12 +68,9 @@ fn tell(Line { seq, at, study: name, event, .. }: Line, began: &mut BTreeMap<Nam
         Event::Accepted { .. } => tallies.note_accepted(study),
         Event::Refused { reason, count, .. } => tallies.refusals.add(study, &reason, count),
         Event::Withdrew { cause, .. } => tallies.withdrawals.add(study, &cause, 1),
-        Event::Saved { round, version, hash, sites, clipped_sites, zeroed_variances, unresolved, .. } => {
+        Event::Saved { round, version, hash, sites, clipped_sites, zeroed_variances, .. } => {
             tallies.note_saved(study, seconds, sites.len(), clipped_sites);
             info!(seq, study, round, version, sites = sites.len(), clipped_sites, zeroed_variances, seconds, %hash, "saved a version");
-            if let Some(tensors) = unresolved {
-                warn!(seq, study, version, %tensors, "the steps of these tensors may miss `precision`, since no unit is fine enough");
-            }
         }
         Event::Recalibrated { round, cause } => {
             tallies.repeats.add(study, &cause, 1);

@@ -201,7 +201,7 @@ impl Decoder<'_> {
         let mut rest = &mut lift(integers)[..];
         for Stretch { array, integers, .. } in self.encoding.placement.stretches(row) {
             let values = rest.split_off_mut(..integers.len()).expect("a row holds its stretches");
-            self.add_further_digits(&mut digits, array, integers.start, LIFT, values)?;
+            self.add_further_digits(&mut digits, array, integers.start, values)?;
             let unit = self.encoding.grids.arrays[array].unit;
             if let Some(extent) = terms.tensors.get(array) {
                 let limit = self.sites.map_or(f64::INFINITY, |_| extent.limit);
@@ -216,14 +216,13 @@ impl Decoder<'_> {
         Ok(sizes)
     }
 
-    /// Adds the further digits to an array's `values` from the index `first` on, in which 1 unit is `lift`. The larger digits
+    /// Adds the further digits to an array's `values` from the index `first` on, which are in lifted units. The larger digits
     /// are added first, so that a carry cancels exactly.
     fn add_further_digits(
         &self,
         reader: &mut Reader,
         array: usize,
         first: usize,
-        lift: f64,
         values: &mut [f64],
     ) -> Result<(), Stopped> {
         let depth @ 1.. = self.encoding.grids.arrays[array].depth else { return Ok(()) };
@@ -231,7 +230,7 @@ impl Decoder<'_> {
         for (element, value) in (first..).zip(values) {
             reader
                 .read(self.encoding.placement.first_digits[array] + (element * depth) as u64, &mut digits)?;
-            let mut place = lift;
+            let mut place = LIFT;
             for &digit in &digits {
                 place *= power_of_two(-DIGIT_BITS);
                 *value += digit * place;

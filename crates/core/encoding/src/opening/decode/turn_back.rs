@@ -8,7 +8,7 @@ use wardround_proofs::Stopped;
 
 use super::Decoder;
 use crate::budget::keeping_error;
-use crate::floats::{greater, lesser, peak, squares};
+use crate::floats::{greater, lesser, peak, power_of_two_in, squares};
 use crate::placement::Reader;
 use crate::turning::hadamard::Hadamard;
 use crate::turning::rotation::{SIGNS, Signs, normalizer, signed};
@@ -47,30 +47,40 @@ impl Decoder<'_> {
         let (mut hadamard, mut read) = (ROOM.take(), Ok(()));
         let values = hadamard.transform(piece.len, |start, block| {
             read = read.and_then(|()| readers[0].read(first + start as u64, block));
-            read = read.and_then(|()| self.add_further_digits(&mut readers[1], array, start, 1.0, block));
+            if grid.depth > 0 {
+                block.iter_mut().for_each(|value| *value *= LIFT);
+                read = read.and_then(|()| self.add_further_digits(&mut readers[1], array, start, block));
+            }
         });
         read?;
 
         values[piece.elements..].fill(0.0);
-        let (mut room, factor) = (Vec::new(), grid.unit / self.share * normalizer(piece));
-        let limit = self.sites.map_or(f64::INFINITY, |_| extent.limit);
+        // The lifted size that 1 stands for from here on. A step that needs digits may be too small to have a square.
+        let (unit, finest_unit) = (grid.unit / self.share, grid.finest_unit() / self.share);
+        let worth = if grid.depth > 0 { power_of_two_in(finest_unit.max(peak(values) * unit)) } else { LIFT };
+        let (mut room, factor) =
+            (Vec::new(), normalizer(piece) * if grid.depth > 0 { unit / worth } else { unit });
+        let limit = self.sites.map_or(f64::INFINITY, |_| extent.limit * LIFT / worth);
         let (total, largest) =
             flip_and_measure(values, encoding.rotation.signs(index, piece, &mut room), factor, limit);
         let values = &mut values[..piece.elements];
         if let (IdleRows::Cleared, Some(sites), Some(&row_len @ SHORTEST_ROW..)) =
             (self.idle_rows, self.sites, encoding.terms.row_lens.get(piece.tensor))
         {
-            let unit = grid.finest_unit() / LIFT / self.share;
-            let of_keeping = keeping_error(extent) * (total / piece.len as f64).sqrt();
+            let unit = finest_unit / worth;
+            let of_keeping = keeping_error(&encoding.terms, piece.tensor) * (total / piece.len as f64).sqrt();
             let variance = f64::from(sites) * unit * unit / 4.0 + of_keeping * of_keeping;
             let (end_of_row, rows) =
                 values.split_at_mut((row_len - piece.first % row_len).min(piece.elements));
             clear_idle_rows(end_of_row, row_len, variance);
             clear_idle_rows(rows, row_len, variance);
         }
+        if grid.depth > 0 {
+            values.iter_mut().for_each(|value| *value = *value * worth / LIFT);
+        }
         values.chunks(RUN).zip((piece.first..).step_by(RUN)).for_each(|(run, first)| take(first, run));
         ROOM.set(hadamard);
-        Ok(PieceSize { tensor: piece.tensor as u32, norm: total.sqrt() * LIFT, peak: largest * LIFT })
+        Ok(PieceSize { tensor: piece.tensor as u32, norm: total.sqrt() * worth, peak: largest * worth })
     }
 }
 
