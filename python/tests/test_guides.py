@@ -5,7 +5,6 @@ import json
 import os
 import re
 import shutil
-import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -14,6 +13,7 @@ import wardround
 from agent import ROOT
 from alliance import free_port
 from cluster import TIMEOUT_S, wait_for
+from shells import Shell
 
 HOSPITALS = ("mercy", "hope", "grace")
 
@@ -29,7 +29,7 @@ class Reader(contextlib.ExitStack):
             f"{n}.example.org:7001": f"127.0.0.1:{free_port()}" for n in ("one", "two", "three")
         }
 
-    def start(self, guide: str, machines=("",), hospitals=("mercy",)) -> list[subprocess.Popen]:
+    def start(self, guide: str, machines=("",), hospitals=("mercy",)) -> list[Shell]:
         """The next block, on each of several `machines` of its kind, or else for each of `hospitals`."""
         kind, block = self.unread[guide].pop(0)
         for theirs, ours in self.placeholders.items():
@@ -41,7 +41,7 @@ class Reader(contextlib.ExitStack):
     def run(self, guide: str, **where) -> None:
         self.finish(self.start(guide, **where))
 
-    def finish(self, shells: list[subprocess.Popen]) -> None:
+    def finish(self, shells: list[Shell]) -> None:
         for shell in shells:
             assert shell.wait(TIMEOUT_S) == 0, (self.folder / "terminal.log").read_text()
 
@@ -54,20 +54,19 @@ class Reader(contextlib.ExitStack):
         words = [os.environ["WARDROUND"], "status", "--json", "--kit", self.folder / "operator/olga"]
         return json.loads(subprocess.check_output(words))["version"]
 
-    def type(self, machine: str, commands: str) -> subprocess.Popen:
+    def type(self, machine: str, commands: str) -> Shell:
         (self.folder / machine).mkdir(exist_ok=True)
         programs = [Path(program).parent for program in (os.environ["WARDROUND"], sys.executable)]
         environment = os.environ | {"PATH": ":".join(map(str, [*programs, os.environ["PATH"]]))}
         with open(self.folder / "terminal.log", "ab") as log:
-            shell = subprocess.Popen(
+            shell = Shell(
                 ["bash", "-eux", "-c", commands],
                 cwd=self.folder / machine,
                 env=environment,
                 stdout=log,
                 stderr=log,
-                start_new_session=True,
             )
-        self.callback(hang_up, shell)
+        self.callback(shell.hang_up)
         return shell
 
 
@@ -76,12 +75,6 @@ def blocks(guide: Path, language: str) -> list[tuple[str, str]]:
     found = re.findall(rf"^```{language}\n(?:# (\S+)\n)?(.*?)^```", guide.read_text(), re.M | re.S)
     assert language != "sh" or all(machine for machine, _ in found), f"a block in {guide} names no machine"
     return [(name, text) for name, text in found if name]
-
-
-def hang_up(shell: subprocess.Popen) -> None:
-    with contextlib.suppress(ProcessLookupError):
-        os.killpg(shell.pid, signal.SIGKILL)
-    shell.wait()
 
 
 def test_the_readmes_trainer_learns_with_the_readmes_commands(tmp_path):
@@ -114,7 +107,7 @@ def write_and_try_a_study(reader: Reader) -> None:
     [dev] = reader.start("data-scientist")
     wait_for((desk / "by-hand/cluster.json").exists, "the trial's cluster")
     reader.run("data-scientist")
-    hang_up(dev)
+    dev.hang_up()
     for model in ("trial/sepsis.safetensors", "last.safetensors"):
         first, second, third = wardround.load_model(desk / model)["w"]
         assert first > third > 0 > second

@@ -5,14 +5,13 @@ import json
 import os
 import re
 import shutil
-import subprocess
 import time
 from pathlib import Path
 
 from agent import ROOT
 from alliance import free_port
 from cluster import TIMEOUT_S
-from test_guides import hang_up
+from shells import Shell
 from test_hostile_trainers import CONFINED
 
 pytestmark = CONFINED
@@ -39,9 +38,8 @@ def test_the_leads_tutorial_works_as_it_is_written(tmp_path, frameworks_python):
     def run(words: list[str], status: int = 0) -> str:
         """The nodes and the agents that it leaves running would hold a pipe open."""
         with open(folder / "terminal.log", "w") as log:
-            streams = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log}
-            shell = subprocess.Popen(words, cwd=folder, env=environment, start_new_session=True, **streams)
-        started.callback(hang_up, shell)
+            shell = Shell(words, cwd=folder, env=environment, stdout=log, stderr=log)
+        started.callback(shell.hang_up)
         assert shell.wait(TIMEOUT_S) == status, (folder / "terminal.log").read_text()
         return (folder / "terminal.log").read_text()
 
