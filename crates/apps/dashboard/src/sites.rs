@@ -45,6 +45,8 @@ pub fn describe(sites: &[SiteStatus], progress: Option<&Progress>) -> Vec<Site> 
     let (invited, awaited) = (set(|round| &round.invited), set(|round| &round.awaited));
     let (accepted, withdrawn) = (set(|round| &round.accepted), set(|round| &round.withdrawn));
     let setting_up = progress.is_some_and(|round| round.stage < Stage::Upload);
+    let dealt = set(|round| &round.dealt);
+    let uploading = progress.is_some_and(|round| round.stage == Stage::Upload);
     let state = |site: &SiteStatus| match &site.membership.name {
         _ if site.standing.refusal().is_some() => State::Barred,
         name if awaited.contains(name) && site.online => State::Awaited,
@@ -52,6 +54,8 @@ pub fn describe(sites: &[SiteStatus], progress: Option<&Progress>) -> Vec<Site> 
         name if accepted.contains(name) => State::Accepted,
         name if withdrawn.contains(name) => State::Withdrew,
         name if invited.contains(name) && setting_up => State::Ready,
+        // Its upload has arrived, and waits for those of its team.
+        name if dealt.contains(name) && uploading => State::Ready,
         name if invited.contains(name) => State::Missed,
         _ if site.standing.owes_answer() => State::Barred,
         _ if site.online => State::Idle,

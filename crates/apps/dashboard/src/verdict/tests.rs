@@ -88,6 +88,16 @@ fn each_site_has_the_state_that_its_part_in_the_round_gives_it() {
 }
 
 #[test]
+fn a_site_whose_upload_waits_for_its_team_is_left_behind_only_once_the_round_is_sealed() {
+    let mut look = healthy();
+    let mut progress = look.progress.take().unwrap();
+    progress.awaited.retain(|site| site.as_str() != "c");
+    assert_eq!(describe(&look.sites, Some(&progress))[2].state, State::Ready);
+    progress.stage = wardround_protocol::Stage::Confirm;
+    assert_eq!(describe(&look.sites, Some(&progress))[2].state, State::Missed);
+}
+
+#[test]
 fn each_trouble_raises_its_own_concern_which_the_runbook_explains() {
     type Trouble = (fn(&mut Look), &'static str, Level);
     let troubles: [Trouble; 14] = [
