@@ -27,3 +27,22 @@ We also kept the runbook's procedures whole, since an operator reads one of them
 | `test_links.py` | It also covers `bench`, `crates` and `testing`, and finds the table of scenarios in the simulator's README. | Pages moved there. |
 
 **A second reader** compared these with the diff, and found them as strict. The pages list the same bugs as the README did, less those that were fixed.
+
+## Release 0.6.0: a limit of 40,000 words
+
+**The problem.** The Markdown in `docs/` had grown back to about 70,000 words, because each fix had added a sentence to the page that it touched. Many of those sentences described a corner case in our own shorthand, between two things that every user needs. The README had about 1,100 words above its known issues.
+
+| What we did | Words out of `docs/`, roughly |
+|---|--:|
+| Moved the protocol, the proofs, the encoding, the audit log's format, scheduling, the promises and the architecture to `spec/`, and the page on testing beside the tests | 21,600 |
+| Rewrote the users' pages, and added pages on auditing, the commands and the files of a kit. The exact rules that they lost fill eight further specifications, of 9,600 words. | 13,000 |
+
+So most of the gain is from sorting by reader, and not from deleting. The specifications kept their sentences, and are as dense as they were. We left the runbook nearly whole, for the same reason as before.
+
+The first rewrite had no guard, and the pages grew back within two releases. `test_manual.py` now holds the length. It also compares the table of commands with `--help`, and the trainer's reference with the package's exports.
+
+**How we checked it.** The two scripts of the first rewrite compared every option with `--help`, and listed each quoted name that the new pages lacked. Two names that `dev` and `study sign` print themselves were left out on purpose: `set-aside-1` and `charter.earlier-DIGEST.json`. No newcomer has read the result.
+
+**A wrong guess.** We expected to remove waivers and series from the manual. The waiver after a restore and `runs` are both still in the program, so each keeps a short section.
+
+**A find.** Taking a new picture of the dashboard showed most sites as "left behind" in a healthy round. An upload that waits for its team is neither awaited nor accepted, and the dashboard knew no third case. It now shows such a site as "answered".
