@@ -41,7 +41,7 @@ So most of the gain is from sorting by reader, and not from deleting. The specif
 
 The first rewrite had no guard, and the pages grew back within two releases. `test_manual.py` now holds the length. It also compares the table of commands with `--help`, and the trainer's reference with the package's exports.
 
-**How we checked it.** The two scripts of the first rewrite compared every option with `--help`, and listed each quoted name that the new pages lacked. Two names that `dev` and `study sign` print themselves were left out on purpose: `set-aside-1` and `charter.earlier-DIGEST.json`. No newcomer has read the result.
+**How we checked it.** The two scripts of the first rewrite compared every option with `--help`, and listed each quoted name that the new pages lacked. That list and a second reading brought back a few facts. No newcomer has read the result.
 
 **A wrong guess.** We expected to remove waivers and series from the manual. The waiver after a restore and `runs` are both still in the program, so each keeps a short section.
 
