@@ -9,7 +9,7 @@ Each sum is a row of the weights in its `accepted` lines, with zero for an idle 
 They must be three without the shown sites, three of them must move, and they must not be lopsided. Elimination in big integers then names the updates that can be solved for outright. Elimination alone would miss a pair, and a mate that takes its own part off.
 A site counts as named only if a `revised` line exposes it, the root's signature names it, and it has approved or is gone.
 
-Two cases are left out. A site that has always been idle and then moves is shown, as [the manual says](../docs/teams.md#what-teams-do-not-hide). The other is [an open bug](bugs/teams-of-another-study.md), about a study that a restore has lost whole.
+One case is left out. A site that has always been idle and then moves is shown, as [the manual says](../docs/teams.md#what-teams-do-not-hide).
 The histories play the real ledger and the real review of size reports, with a leader that is often careless. They have no proofs, inquests, agents or clipped sites. `test_team_traps.py` tries the main cases on real processes.
 
 ## What it found
@@ -50,4 +50,4 @@ It had [the rule for lost teams](lost-teams.md), changed samples in every study,
 | 0 to 9,999 | 62,335 | 55,018 of 67,974 | 1,699 | 4,962 | 2 |
 | 10,000 to 19,999 | 62,635 | 54,016 of 67,709 | 1,674 | 4,899 | 0 |
 
-**Seed 5784 is a real leak,** which [stays open](bugs/teams-of-another-study.md) and which the solver now excuses. Seed 2648 was [the solver's own mistake](changed-tests.md#lost-teams-and-two-tests-that-were-looser). Only those two were played again with the changed solver, and both then passed. With teams of one, 8 of 12 histories still give an exact update.
+**Seed 5784 is a real leak,** which [was mended later](bugs/teams-of-another-study.md), and which the solver excused until then. Seed 2648 was [the solver's own mistake](changed-tests.md#lost-teams-and-two-tests-that-were-looser). Only those two were played again with the changed solver, and both then passed. With teams of one, 8 of 12 histories still give an exact update.

@@ -5,6 +5,8 @@
 **How it shows.** A model with one value changed, or with one unused tensor added, passes the cluster and the sites. In an independent review, the difference of the two first steps was a missing site's update at a cosine of 1.000000.
 Named sums that do not depend on the model can be subtracted between any two studies. And the cluster cannot compare with [an archived or deleted version that has named sums](sums-hide-the-same-model.md).
 
+A version that a restore has lost is unknown to the cluster, so a study that starts from a copy of it forms teams of its own too.
+
 **The cause.** Both checks compare hashes, which know no distance.
 
 **What was considered, and not built.**

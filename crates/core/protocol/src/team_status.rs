@@ -50,7 +50,8 @@ pub enum TeamCause {
     Offline,
     /// They came after the teams had formed, and are too few or too unequal to form another.
     Late,
-    /// They came after the one team of a study with named sums had formed, or a revision took them out of a team.
+    /// They came after the one team of a study with named sums had formed, a revision took them out of a team, or a
+    /// related study has them in a team that this one cannot take.
     NeedsRevision,
     /// They have no team, and are offline.
     Absent,

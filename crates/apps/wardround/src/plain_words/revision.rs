@@ -9,7 +9,9 @@ pub fn describe(charter: &Charter) -> String {
     let whom = match &revision.exposes {
         Exposed::Sites(sites) if sites.is_empty() => None,
         Exposed::Sites(sites) => Some(Vec::from_iter(sites.iter().map(Name::as_str)).join(", ")),
-        Exposed::EverySite => Some("every hospital of the study".into()),
+        Exposed::EverySite => {
+            Some("every hospital of the study, and their team mates in related studies".into())
+        }
     };
     let exposure = whom.map_or("It names no hospital whose update it may expose.".into(), |whom| {
         format!(

@@ -23,13 +23,17 @@ pub(super) struct Change {
     pub teams: Option<Teams>,
     pub exposed: BTreeSet<Name>,
     pub frees_clipping: bool,
-    /// Whether it lets in a site of an earlier study without that site's team.
+    /// Whether it lets in a site of another study of the family without that site's team.
     pub loses_a_team: bool,
+    /// The sites of such teams.
+    pub returning: BTreeSet<Name>,
 }
 
 #[derive(Debug, thiserror::Error)]
 pub(super) enum Obstacle {
-    #[error("it could expose {0}, whom it does not name; sign it again without --expose, or add those")]
+    #[error(
+        "it could expose {0}, whom it does not name; sign it again with --renew-teams and without --expose, or add those to --expose"
+    )]
     Unnamed(String),
     #[error("its sites make no sound teams: {0}")]
     Unfit(String),
@@ -61,11 +65,14 @@ impl Study {
             );
         }
 
-        let returning =
-            self.teams.left_behind.iter().filter(|it| it.sites().any(|it| new.members.has_site(it)));
-        let returning = Vec::from_iter(returning.flat_map(Team::sites).cloned());
+        let is_let_in = |site: &Name| {
+            let is_renewed = revision.renews_teams && revision.exposes.has(site) || !new.has_teams();
+            new.members.has_site(site) && (is_renewed || !self.charter.body.members.has_site(site))
+        };
+        let returning = self.teams.elsewhere.iter().filter(|team| team.sites().any(is_let_in));
+        let returning = BTreeSet::from_iter(returning.flat_map(Team::sites).cloned());
         let loses_a_team = !returning.is_empty() || self.starts_with_a_former_site(new);
-        exposed.extend(returning);
+        exposed.extend(returning.iter().cloned());
         let adds_a_site = weights.keys().any(|site| self.teams_to_mend().team_of(site).is_none());
         let gives_teams = revision.renews_teams || adds_a_site && !self.teams_to_mend().is_empty();
         if gives_teams && (loses_a_team || self.may_have_lost_teams(roster)) {
@@ -93,7 +100,13 @@ impl Study {
             .retain(|it| new.members.has_site(it) && !is_shut_out(it) && !proposal.consents.contains_key(it));
         Outlook {
             awaited,
-            change: change.map(|change| Change { exposed, frees_clipping, loses_a_team, ..change }),
+            change: change.map(|change| Change {
+                exposed,
+                frees_clipping,
+                loses_a_team,
+                returning,
+                ..change
+            }),
         }
     }
 

@@ -200,13 +200,15 @@ impl Study {
         self.revisions.proposal.as_ref().map_or(&self.charter, |it| &it.charter).body.revision_number()
     }
 
-    fn revise(&mut self, Change { teams, exposed, frees_clipping, loses_a_team }: Change, audit: &mut Audit) {
+    fn revise(&mut self, change: Change, audit: &mut Audit) {
+        let Change { teams, exposed, frees_clipping, loses_a_team, returning } = change;
         let old = self.charter.body.clone();
         self.revisions.adopt(&mut self.charter);
         let new = &self.charter.body;
         let revision = new.revision.as_deref().expect("only a revision is proposed");
-        self.teams.left_behind =
-            self.teams.left_behind.keeping(|it| !it.sites().any(|it| new.members.has_site(it)));
+        self.teams.elsewhere =
+            self.teams.elsewhere.keeping(|it| !it.sites().any(|it| returning.contains(it)));
+        self.teams.note_members(&old.members, &new.members);
         if loses_a_team || self.teams.exposed_since_loss.is_some() {
             self.teams.exposed_since_loss.get_or_insert_default().extend(exposed.iter().cloned());
         }

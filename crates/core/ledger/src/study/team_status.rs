@@ -94,6 +94,9 @@ impl Study {
             (Some(_), _) if !is_online => TeamCause::Offline,
             (Some(fixed), now) if now != Some(&fixed) => TeamCause::NewSamples,
             (Some(_), _) => idleness.resting().contains(site).then_some(TeamCause::Resting)?,
+            (None, _) if self.teams.elsewhere.team_of(site).is_some_and(|it| !self.can_take(it)) => {
+                TeamCause::NeedsRevision
+            }
             (None, None) if is_online => TeamCause::NoSamples,
             (None, None) if teams.is_empty() && has_sums => TeamCause::AwaitedForSums,
             (None, None) if teams.is_empty() => TeamCause::Awaited,

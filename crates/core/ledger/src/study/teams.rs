@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use wardround_disclosure::{Counting, SiteWeights, Team, Teams, Unfit};
-use wardround_identity::{Name, Time};
+use wardround_identity::{Digest, Name, Time};
 use wardround_protocol::{AbortReason, Charter, Event, Stage};
 
 use super::Study;
@@ -23,17 +23,66 @@ impl Study {
         self.teams.inherited.as_ref().map_or(self.teams(), |(_, earlier)| earlier)
     }
 
-    /// Its teams, and those of earlier studies that it has done without.
-    pub(crate) fn teams_ever(&self) -> Teams {
-        self.teams().with(self.teams.left_behind.iter().cloned())
+    /// Its teams, and those of the rest of its family that pass the test.
+    pub(crate) fn teams_ever(&self, is_wanted: impl Fn(&Team) -> bool) -> Teams {
+        self.teams().with(self.teams.elsewhere.iter().filter(|team| is_wanted(team)).cloned())
     }
 
-    /// The sites that have no team and that no revision has exposed since a loss, of all that any charter has let in.
+    /// The digest of the first study in its family.
+    pub(crate) fn family(&self) -> Digest {
+        self.teams.family.unwrap_or(self.digest)
+    }
+
+    /// It changes whenever the study's teams do.
+    pub(crate) fn teams_mark(&self) -> (u32, usize) {
+        (self.charter.body.revision_number(), self.teams().sites().len())
+    }
+
+    /// What a `relative` has of teams that this study does not know. A site that has joined a known team there is a piece by
+    /// itself, which is no sound team.
+    pub(crate) fn news_of_teams(&self, relative: &Study) -> Vec<Team> {
+        if !self.charter.body.has_teams() {
+            return Vec::new();
+        }
+        let own = self.teams_to_keep();
+        let is_known = |site: &Name| {
+            own.team_of(site).or(self.teams.elsewhere.team_of(site)).is_some()
+                || own.former_sites().contains(site)
+                || self.teams.exposed_since_loss.iter().any(|exposed| exposed.contains(site))
+        };
+        let theirs = relative.charter.body.mandated_teams().unwrap_or_else(|| relative.teams().clone());
+        let mut pieces = Vec::from_iter(theirs.iter().cloned());
+        pieces.iter_mut().for_each(|piece| piece.0.retain(|site, _| !is_known(site)));
+        pieces.retain(|piece| piece.size() > 0);
+        pieces
+    }
+
+    pub(crate) fn note_teams_elsewhere(&mut self, news: Vec<Team>) {
+        self.teams.elsewhere = self.teams.elsewhere.with(news);
+    }
+
+    /// Whether the study can count this team of its family as it is.
+    pub(super) fn can_take(&self, team: &Team) -> bool {
+        let charter = &self.charter.body;
+        charter.team_rule().is_some_and(|rule| rule.check_team(team).is_ok())
+            && (charter.sums.is_empty() || self.teams().is_empty())
+            && team
+                .0
+                .iter()
+                .all(|(site, &weight)| charter.members.has_site(site) && weight <= charter.max_weight)
+    }
+
+    /// The sites that have no team and that no revision has exposed since a loss, of all that may have had one.
     pub(super) fn unexposed_sites_without_a_team(&self, roster: &Roster) -> BTreeSet<Name> {
-        let enrolled = || roster.sites().map(|(site, _)| site.clone()).collect();
+        let enrolled = || BTreeSet::from_iter(roster.sites().map(|(site, _)| site.clone()));
         let is_exposed = |site: &Name| self.teams.exposed_since_loss.iter().any(|it| it.contains(site));
         let mut sites = self.members_ever().sites.unwrap_or_else(enrolled);
-        sites.retain(|site| self.teams_to_keep().team_of(site).is_none() && !is_exposed(site));
+        if self.teams.may_have_lost_studies {
+            sites.append(&mut enrolled());
+        }
+        let has_team =
+            |site: &Name| self.teams_to_keep().team_of(site).or(self.teams.elsewhere.team_of(site)).is_some();
+        sites.retain(|site| !has_team(site) && !is_exposed(site));
         sites
     }
 
@@ -106,7 +155,8 @@ impl Study {
             }
             present.clear();
         }
-        self.teams.new_teams(&rule, &present, self.expected_sites(roster, now).len())
+        let taken = self.teams.elsewhere.iter().filter(|team| self.can_take(team)).cloned().collect();
+        self.teams.new_teams(&rule, present, taken, self.expected_sites(roster, now).len())
     }
 
     /// Each replica cuts the teams itself. The leader only says who is there, and with what weight.
@@ -144,11 +194,17 @@ impl Study {
         }
     }
 
-    /// This study continues the `earlier` one, and must take these of its teams.
+    /// This study continues the `earlier` one, and must take these of its teams, unless it has those of a mandate.
     pub(crate) fn inherit_teams(&mut self, earlier: &Study, teams: Teams) {
+        self.teams.family = Some(earlier.family());
+        if self.charter.body.mandate().is_some() {
+            return;
+        }
         let is_left_behind = |team: &Team| !teams.iter().any(|taken| taken == team);
-        self.teams.left_behind = earlier.teams_ever().keeping(is_left_behind);
+        self.teams.elsewhere = earlier.teams_ever(|_| true).keeping(is_left_behind);
+        self.teams.may_have_lost_studies = earlier.teams.may_have_lost_studies;
         self.teams.exposed_since_loss = earlier.teams.exposed_since_loss.clone();
+        self.teams.note_members(&earlier.charter.body.members, &self.charter.body.members);
         if teams.is_empty() {
             // It still has the former sites.
             self.teams.teams = teams;

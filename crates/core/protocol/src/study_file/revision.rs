@@ -93,7 +93,11 @@ fn most_exposed(old: &Charter, new: &Charter, renews_teams: bool) -> Exposed {
     }
     // A study of an earlier release may get its first teams by this revision, whatever else changes.
     let may_lack_teams = old.read_from.is_some() && old.has_teams();
-    if renews_teams || may_lack_teams || new.limits != old.limits {
+    if renews_teams {
+        // A site that gets a team may have had mates that this study does not list.
+        return Exposed::EverySite;
+    }
+    if may_lack_teams || new.limits != old.limits {
         return everybody();
     }
     let changes_teams = new.max_weight != old.max_weight

@@ -7,7 +7,9 @@ use std::time::Duration;
 use rand::prelude::*;
 use wardround_identity::{Name, Signed};
 use wardround_ledger::{Backup, Command, Ledger, Outcome};
-use wardround_protocol::{Charter, Exposed, Operation, RestoreWaiver, RetryWait, Settings, Steering};
+use wardround_protocol::{
+    Charter, Exposed, Operation, Restoration, RestoreWaiver, RetryWait, Settings, Steering,
+};
 
 use super::Alliance;
 use crate::rig::*;
@@ -34,6 +36,33 @@ impl Alliance {
     pub fn act(&mut self) {
         self.rig.now = self.rig.now + Duration::from_secs(1);
         ACTS.choose_weighted(&mut self.rng, |(_, often)| *often).unwrap().0(self);
+        self.observer.read(&self.rig.lines, &self.idle);
+    }
+
+    /// Starts a further study of the family, or takes an earlier one up again. Revisions are likely right afterwards.
+    pub fn change_studies(&mut self) {
+        let studies = Vec::from_iter(self.rig.ledger.studies().iter().filter(|it| it.is_finished()));
+        match studies.choose(&mut self.rng).map(|&it| it.clone()) {
+            Some(earlier) if self.rng.random_ratio(2, 3) => {
+                self.rig.steer(Steering::Stop);
+                // A later study may have trained on its last version, so it also goes back.
+                let (from_version, version) = (earlier.versions()[0].number, earlier.newest().number + 1);
+                let back = root().sign(Restoration { study: earlier.digest, from_version, version });
+                let settings =
+                    Settings { rounds: self.rng.random_range(100..900), ..earlier.settings().clone() };
+                for act in [Steering::Restore(back), Steering::Amend(settings)] {
+                    self.rig.operate(Operation::Steer { study: earlier.name().clone(), act });
+                }
+                if self.rig.study() == earlier.digest && !self.study().is_finished() {
+                    self.observer.read(&self.rig.lines, &self.idle);
+                    self.observer.note_return();
+                }
+            }
+            _ => self.continue_in_another_study(),
+        }
+        if self.rng.random() {
+            self.revise();
+        }
         self.observer.read(&self.rig.lines, &self.idle);
     }
 
@@ -126,7 +155,6 @@ impl Alliance {
         if formings < self.observer.formings {
             self.observer.note("restore from before a team");
         }
-        self.observer.keep_only(&backup.studies().iter().map(|it| it.name().to_string()).collect());
         let (rig, format) = (&mut self.rig, backup.format());
         let (ledger, lines) = backup.restore(&rig.authority);
         rig.ledger = ledger;

@@ -53,14 +53,23 @@ const EVENTS: &[&str] = &[
 
 #[test]
 fn no_combination_of_opened_sums_separates_a_site_from_its_team() {
-    let count = std::env::var("HISTORIES").map_or(90, |count| count.parse().unwrap());
+    solve(90, false, EVENTS);
+}
+
+#[test]
+fn nor_does_one_of_the_sums_of_related_studies_that_take_turns() {
+    solve(30, true, &["return to an earlier study", "continued study", "revision that exposes"]);
+}
+
+fn solve(count: u64, changes_studies: bool, events: &[&str]) {
+    let count = std::env::var("HISTORIES").map_or(count, |count| count.parse().unwrap());
     let first: u64 = std::env::var("FIRST_SEED").map_or(0, |first| first.parse().unwrap());
     let seeds = crate::histories::traced_seed().map_or(first..first + count, |seed| seed..seed + 1);
     let plan = |seed| Plan::new(seed, if seed % 1000 == 999 { 300 } else { [3, 5, 12][seed as usize % 3] });
-    let summary = Summary::of(seeds.map(plan).collect());
+    let summary = Summary::of(seeds.map(|seed| Plan { changes_studies, ..plan(seed) }).collect());
     println!("{summary:#?}");
     assert_eq!(summary.broken, BTreeMap::new());
-    let missed = Vec::from_iter(EVENTS.iter().filter(|&it| !summary.reached.contains_key(it)));
+    let missed = Vec::from_iter(events.iter().filter(|&it| !summary.reached.contains_key(it)));
     assert!(missed.is_empty(), "no history reached {missed:?}");
 }
 
@@ -81,11 +90,13 @@ struct Plan {
     sites: usize,
     attempts: usize,
     has_teams: bool,
+    /// Whether studies of one family take turns.
+    changes_studies: bool,
 }
 
 impl Plan {
     fn new(seed: u64, sites: usize) -> Self {
-        Self { seed, sites, attempts: 14, has_teams: true }
+        Self { seed, sites, attempts: 14, has_teams: true, changes_studies: false }
     }
 }
 
@@ -144,6 +155,9 @@ impl Alliance {
         for _ in 0..plan.attempts {
             while alliance.rng.random_ratio(2, 5) {
                 alliance.act();
+            }
+            if plan.changes_studies && alliance.rng.random_ratio(1, 3) {
+                alliance.change_studies();
             }
             alliance.end_the_waits();
             alliance.attempt();

@@ -28,14 +28,13 @@ pub struct Observer {
     figures: Vec<Weights>,
     /// Each site's first team.
     mates: BTreeMap<usize, Vec<usize>>,
-    /// The studies whose sums have counted each site, and the studies that a restore has lost whole.
-    counted_in: BTreeMap<usize, BTreeSet<String>>,
-    lost_studies: BTreeSet<String>,
+    /// The sites of all opened sums.
+    counted: BTreeSet<usize>,
     shown: Vec<usize>,
     /// The sites that a revision has said that it exposes.
     named: BTreeSet<usize>,
-    /// The latest proposal's charter, and the sites that have approved which terms.
-    proposed: Value,
+    /// The charter of each study's latest proposal, and the sites that have approved which terms.
+    proposed: BTreeMap<String, Value>,
     approvals: BTreeSet<(usize, String)>,
     shut_out: BTreeSet<usize>,
     /// The sites whose zeros were counted before they had ever moved.
@@ -72,9 +71,10 @@ impl Observer {
         self.recent.insert(event);
     }
 
-    /// The cluster is restored from a backup that has only these studies.
-    pub fn keep_only(&mut self, studies: &BTreeSet<String>) {
-        self.lost_studies = &BTreeSet::from_iter(self.counted_in.values().flatten().cloned()) - studies;
+    /// Another study of the family goes on, whose named sums may have other sites.
+    pub fn note_return(&mut self) {
+        self.sites_of_totals = None;
+        self.note("return to an earlier study");
     }
 
     /// Reads the new lines, during which these sites were `idle`.
@@ -104,12 +104,6 @@ impl Observer {
             let (mates, group) =
                 (self.mates.get(&site).cloned().unwrap_or_default(), inseparable(&figures, site));
             let is_with_its_team = mates.iter().all(|mate| group.contains(mate));
-            // This is the open bug `teams-of-another-study`.
-            let is_forgotten = self.counted_in[&site].is_subset(&self.lost_studies);
-            if is_forgotten && mates.iter().any(|mate| !group.contains(mate) && self.named.contains(mate)) {
-                self.findings.reached.insert("excused: a site of a lost study lost a mate");
-                continue;
-            }
             let unshown = group.iter().filter(|it| !self.shown.contains(it)).count();
             self.require(SEPARATED, is_with_its_team && unshown >= 3, || format!("{site} is with {group:?}"));
 
@@ -181,9 +175,7 @@ impl Observer {
             "sealed" => self.seal(sites(&line["sites"])),
             "withdrew" if line["cause"] == "update_lost" => self.note("sealed update lost"),
             "opened" => {
-                for &site in &self.sealed {
-                    self.counted_in.entry(site).or_default().insert(line["study"].as_str().unwrap().into());
-                }
+                self.counted.extend(&self.sealed);
                 self.open(idle)
             }
             "saved" | "scored" => self.was_opened = false,
@@ -199,7 +191,9 @@ impl Observer {
                     self.form(&team);
                 }
             }
-            "revision_proposed" => self.proposed = line["charter"]["body"].clone(),
+            "revision_proposed" => {
+                _ = self.proposed.insert(line["study"].to_string(), line["charter"]["body"].clone())
+            }
             "approved" => _ = self.approvals.insert((subject(), line["terms"].to_string())),
             "revised" => self.revise(line),
             kind @ ("convicted" | "revoked") => {
@@ -222,7 +216,7 @@ impl Observer {
     /// A team binds its sites from their first sum on. It does not bind them to a site that a revision has exposed after an
     /// earlier sum, which they must not need in order to hide.
     fn form(&mut self, team: &[usize]) {
-        let is_new = |site: &&usize| !self.counted_in.contains_key(site);
+        let is_new = |site: &&usize| !self.counted.contains(site);
         let mates = Vec::from_iter(team.iter().filter(|it| is_new(it) || !self.named.contains(it)).copied());
         for &site in team.iter().filter(is_new) {
             self.mates.insert(site, mates.clone());
@@ -256,8 +250,9 @@ impl Observer {
 
     /// Only a site that the root has named, and that has approved unless it is gone, counts as named.
     fn revise(&mut self, line: &Value) {
-        let (exposed, signed) = (sites(&line["exposed"]), self.proposed["revision"]["exposes"].clone());
-        let listed = self.proposed["members"]["sites"].clone();
+        let proposed = &self.proposed[&line["study"].to_string()];
+        let (exposed, signed) = (sites(&line["exposed"]), proposed["revision"]["exposes"].clone());
+        let listed = proposed["members"]["sites"].clone();
         if line["teams"].is_array() {
             (self.formings, self.sites_of_totals) = (self.formings + 1, None);
         }
