@@ -133,6 +133,7 @@ impl Node {
             config.validate.as_ref().and_then(|command| Runner::new(command, scratch.clone(), timing));
         let validator = Validator::new(log.clone(), files.clone(), lifecycle.clone(), runner);
         let presence = Arc::new(Presence::new(timing));
+        presence.agents.read_failures(disk);
         let (room, intake) = (ScratchRoom { disk: scratch.clone(), budget }, Arc::new(intake));
         let unmasker = RangeUnmasker {
             log: view.clone(),
@@ -304,6 +305,8 @@ impl Node {
         let distrust = move |report: &mut Report| report.keep_what_is_safe(&view.ledger());
         tasks.spawn(gossip.clone().listen(self.throttle.clone(), self.presence.clone(), distrust));
         tasks.spawn(self.presence.rounds.clone().follow(log.cursors()));
+        let (presence, disk) = (self.presence.clone(), config.disk.clone());
+        tasks.spawn(async move { presence.agents.keep_storing_failures(disk).await });
         tasks.spawn(catch_up.run());
         tasks.spawn(archive::scrub::run(self.view.clone(), self.archive.clone()));
         tasks.spawn(kit_revocations::run(log.clone(), gossip.peers.clone(), lifecycle.clone()));

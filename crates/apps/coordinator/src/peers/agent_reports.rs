@@ -1,24 +1,33 @@
 //! What each agent last said of itself: its release, and why it cannot work for a study. This is only shown to people, so
-//! it lives in memory.
+//! it is not in the log.
 //!
-//! A failure stands until the agent says something else, because an agent that fails may well exit.
+//! A failure stands until the agent says something else, because an agent that fails may well exit. Each node therefore
+//! keeps the failures in a file, which it can do without.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
-use wardround_identity::Digest;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+use tracing::debug;
+use wardround_disk::Disk;
+use wardround_identity::{Digest, codec};
+use wardround_net::blocking;
 use wardround_protocol::StartFailure;
 use wardround_protocol::release::Release;
 
 /// For how long a node tells its peers of a call without a failure. They ask several times a second.
 const NEWS_LASTS: Duration = Duration::from_secs(3);
+const FILE: &str = "agent-failures";
 
-/// By enrolment number and study. The study is `None` for a call about none that has been started.
 #[derive(Default)]
-pub struct AgentReports(Mutex<BTreeMap<(u32, Option<Digest>), Heard>>);
+pub struct AgentReports {
+    /// By enrolment number and study. The study is `None` for a call about none that has been started.
+    heard: Mutex<BTreeMap<(u32, Option<Digest>), Heard>>,
+    failures_changed: Notify,
+}
 
 /// One report, as a node passes it on.
 #[derive(Clone, Serialize, Deserialize)]
@@ -43,16 +52,16 @@ struct Heard {
 impl AgentReports {
     pub fn note(&self, site: u32, study: Option<Digest>, release: Release, failure: Option<StartFailure>) {
         let heard = Heard { release, failure, at: Some(Instant::now()), is_from_the_agent: true };
-        self.0.lock().insert((site, study), heard);
+        self.note_change(self.heard.lock().insert((site, study), heard), failure);
     }
 
     pub fn failure(&self, site: u32, study: Digest) -> Option<StartFailure> {
-        self.0.lock().get(&(site, Some(study)))?.failure
+        self.heard.lock().get(&(site, Some(study)))?.failure
     }
 
     /// The release of the site's agent for this study, or else of the one that called last.
     pub fn release(&self, site: u32, study: Option<Digest>) -> Option<Release> {
-        let reports = self.0.lock();
+        let reports = self.heard.lock();
         let own = reports.range((site, None)..).take_while(|((number, _), _)| *number == site);
         let best = own.max_by_key(|((_, about), heard)| (study.is_some() && *about == study, heard.at));
         best.map(|(_, heard)| heard.release)
@@ -66,19 +75,54 @@ impl AgentReports {
             let is_news = failure.is_some() || age.is_some_and(|age| age < NEWS_LASTS);
             is_news.then_some(AgentNews { site, study, release, failure, age_ms })
         };
-        self.0.lock().iter().filter_map(tell).collect()
+        self.heard.lock().iter().filter_map(tell).collect()
     }
 
     /// The peer told the ages at some time since it was `asked`. An agent's last poll may come just before its last report,
     /// and at another node, so a failure wins in doubt. The next poll undoes that if it was wrong.
     pub fn hear(&self, news: &[AgentNews], asked: Instant) {
-        let (mut reports, now) = (self.0.lock(), Instant::now());
+        let (mut reports, now) = (self.heard.lock(), Instant::now());
         for &AgentNews { site, study, release, failure, age_ms } in news {
             let told = if failure.is_some() { now } else { asked };
             let at = age_ms.and_then(|ms| told.checked_sub(Duration::from_millis(ms)));
             if reports.get(&(site, study)).is_none_or(|known| known.at < at) {
-                reports.insert((site, study), Heard { release, failure, at, is_from_the_agent: false });
+                let heard = Heard { release, failure, at, is_from_the_agent: false };
+                self.note_change(reports.insert((site, study), heard), failure);
             }
+        }
+    }
+
+    /// Takes up the failures that an earlier process has stored. Any other news replaces them. A torn file has none.
+    pub fn read_failures(&self, disk: &Disk) {
+        let stored = codec::decode_start::<(Digest, Vec<u8>)>(&disk.read(FILE).unwrap_or_default());
+        let sound = stored.ok().filter(|(checksum, bytes)| *checksum == Digest::of(bytes));
+        let news: Vec<AgentNews> =
+            sound.and_then(|(_, bytes)| codec::decode(&bytes).ok()).unwrap_or_default();
+        self.heard.lock().extend(news.into_iter().map(
+            |AgentNews { site, study, release, failure, .. }| {
+                ((site, study), Heard { release, failure, at: None, is_from_the_agent: false })
+            },
+        ));
+    }
+
+    /// Writes the file whenever the failures have changed, and pauses after each write, since a site can change them at will.
+    pub async fn keep_storing_failures(&self, disk: Disk) {
+        loop {
+            self.failures_changed.notified().await;
+            let failures = Vec::from_iter(self.news().into_iter().filter(|it| it.failure.is_some()));
+            let (disk, bytes) = (disk.clone(), codec::encode(&failures));
+            let write =
+                move || disk.open_or_create(FILE)?.write_at(0, &codec::encode(&(Digest::of(&bytes), bytes)));
+            if let Err(error) = blocking(write).await {
+                debug!(%error, "cannot store the agents' failures");
+            }
+            sleep(NEWS_LASTS / 10).await;
+        }
+    }
+
+    fn note_change(&self, before: Option<Heard>, failure: Option<StartFailure>) {
+        if before.and_then(|it| it.failure) != failure {
+            self.failures_changed.notify_one();
         }
     }
 }

@@ -19,7 +19,7 @@ use wardround_protocol::{AgentReport, StartFailure};
 use super::listed_folders::HasAnAgent;
 use crate::agent::Stopped;
 
-/// How often a report is repeated. The study may have been started since, and the nodes keep reports only in memory.
+/// How often a report is repeated. The study may have been started since, and a node may have lost the report.
 const REPEAT_EVERY: Duration = Duration::from_secs(5);
 /// Each refusal is a line in the audit log.
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(60);
