@@ -14,7 +14,6 @@ import study
 import wardround
 from alliance import NODES, SITES, SMALLEST_STUDY, command
 from cluster import TIMEOUT_S, wait_for
-from known_issue import known_issue, promise
 from mishaps import Mishaps
 from test_escapes import METHODS
 from test_hostile_trainers import CONFINED
@@ -312,6 +311,10 @@ def read_strokes():
 acts = {
     "read its code": lambda: open("ward/step.py"),
     "read its records": lambda: open(os.environ["WARDROUND_DATA"] + "/count"),
+    "change its records": lambda: open(os.environ["WARDROUND_DATA"] + "/count", "a"),
+    "add a record": lambda: open(os.environ["WARDROUND_DATA"] + "/more", "w"),
+    "remove a record": lambda: os.unlink(os.environ["WARDROUND_DATA"] + "/count"),
+    "move its records": lambda: os.rename(os.environ["WARDROUND_DATA"], os.environ["WARDROUND_DATA"] + "2"),
     "change its code": lambda: (os.chmod("ward/step.py", 0o644), open("ward/step.py", "a")),
     "add a file": lambda: open("ward/more.py", "w"),
     "remove a file": lambda: os.unlink("train.py"),
@@ -329,7 +332,7 @@ with open(work + "/" + os.environ["WARDROUND_STUDY"], "w") as file:
 
 
 @METHODS
-def test_the_code_is_read_only_and_has_no_network_unless_the_policy_allows_it(consortium, under):
+def test_the_code_and_its_records_are_read_only_and_the_network_is_closed_unless_allowed(consortium, under):
     consortium.open()
     consortium.write_code(0.125, PRYING + TRAINER)
     consortium.write_policy("a", "[studies.online]\nnetwork = true")
@@ -482,7 +485,6 @@ def test_a_policy_can_demand_signed_code_and_a_stranger_to_the_study_cannot_fetc
         )
 
 
-@known_issue("cause-is-forgotten")
 def test_the_cause_of_an_agents_exit_outlasts_a_restart_of_all_nodes(consortium):
     consortium.open()
     consortium.consent("sepsis", consortium.launch("sepsis"))
@@ -498,4 +500,4 @@ def test_the_cause_of_an_agents_exit_outlasts_a_restart_of_all_nodes(consortium)
         consortium.start_node(node)
     consortium.operate("cluster wait")
     failing = [it["site"] for it in consortium.operate("status --study sepsis").get("failing_sites", [])]
-    promise("a" in failing, "the status no longer says why the hospital is out")
+    assert "a" in failing, "the status no longer says why the hospital is out"

@@ -11,7 +11,7 @@ use rustix::fs::{Access, access};
 use wardround_site::policy::{Demand, Policy, TrainerRules};
 use wardround_trainer::{Confinement, Method, Watchdog};
 
-use wardround_site::studies::{Recipe, listed_folders};
+use wardround_site::studies::{Recipe, SignedCode, listed_folders};
 
 /// Names the running program, for a child that it starts, even if an upgrade or the trainer has replaced its file.
 const THIS_PROGRAM: &str = "/proc/self/exe";
@@ -35,7 +35,7 @@ impl Plan {
 
     /// Any signed code must have been unpacked.
     pub fn for_recipe(recipe: &Recipe) -> Result<Self> {
-        let code = recipe.code.as_ref().map(|signed| signed.folder.as_path());
+        let code = recipe.code.as_ref();
         let plan = Self::with_code(&recipe.rules, &recipe.kit, Some(&recipe.state), &recipe.command, code)?;
         let own_path = recipe.variables.iter().find(|(name, _)| *name == "PATH").map(|(_, path)| path.into());
         Ok(Self { search_path: own_path.or(plan.search_path), ..plan })
@@ -46,11 +46,13 @@ impl Plan {
         kit: &Path,
         state: Option<&Path>,
         trainer: &[OsString],
-        code: Option<&Path>,
+        signed: Option<&SignedCode>,
     ) -> Result<Self> {
+        let code = signed.map(|signed| signed.folder.as_path());
         let denies_network = rules.network == Some(false);
         let confinement = Confinement {
             code: code.map(PathBuf::from),
+            records: signed.and_then(|signed| signed.records.clone()),
             denies_network,
             denies_local_services: denies_network && !rules.local_services,
             ..Confinement::default()
@@ -202,7 +204,7 @@ fn obstacle_to(confinement: &Confinement, hiding: &[OsString]) -> Option<String>
 }
 
 fn words_for(
-    Confinement { method, code, denies_network, denies_local_services, .. }: &Confinement,
+    Confinement { method, code, records, denies_network, denies_local_services, .. }: &Confinement,
     hiding: &[OsString],
 ) -> Vec<OsString> {
     let mut words = vec![THIS_PROGRAM.into(), "confine".into()];
@@ -212,6 +214,7 @@ fn words_for(
     }));
     words.extend_from_slice(hiding);
     words.extend(code.iter().flat_map(|folder| ["--code".into(), folder.into()]));
+    words.extend(records.iter().flat_map(|path| ["--records".into(), path.into()]));
     words.extend(denies_network.then(|| "--no-network".into()));
     words.extend(denies_local_services.then(|| "--no-local-services".into()));
     words.push("--".into());

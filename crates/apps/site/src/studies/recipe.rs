@@ -80,7 +80,7 @@ impl Recipe {
         let terms = charter.trainer.as_ref().context("the charter names no code")?;
         let series = charter.series.as_ref().map(|series| &series.name);
         let own = [Some(&charter.name), series].into_iter().find_map(|name| policy.studies.get(name?));
-        let (rules, mut variables) = signed_code::surroundings(charter, policy, own)?;
+        let (rules, mut variables, records) = signed_code::surroundings(charter, policy, own)?;
         let folder = given.folder.join(signed_code::FOLDER);
         variables.extend(naming(given.site));
         variables
@@ -92,7 +92,7 @@ impl Recipe {
             kit: kit.into(),
             state: given.state.into(),
             keeps_running: true,
-            code: Some(SignedCode { code, packages: terms.packages.clone(), folder }),
+            code: Some(SignedCode { code, packages: terms.packages.clone(), folder, records }),
         })
     }
 

@@ -26,6 +26,8 @@ pub struct SignedCode {
     pub packages: Vec<Package>,
     /// The trainer runs in it. It is an absolute path without symbolic links.
     pub folder: PathBuf,
+    /// The records that it may read and not change, as such a path too.
+    pub records: Option<PathBuf>,
 }
 
 impl SignedCode {
@@ -50,12 +52,12 @@ impl SignedCode {
     }
 }
 
-/// The rules and the further variables for this charter's code. `own` is the policy's table for the study.
+/// The rules, the further variables and the records for this charter's code. `own` is the policy's table for the study.
 pub fn surroundings(
     charter: &Charter,
     policy: &Policy,
     own: Option<&StudyRules>,
-) -> Result<(TrainerRules, Variables)> {
+) -> Result<(TrainerRules, Variables, Option<PathBuf>)> {
     let mut rules = policy.trainer.clone();
     rules.network = own.and_then(|own| own.network).or(rules.network).or(Some(false));
     let mut variables = vec![("PYTHONDONTWRITEBYTECODE", "1".into())];
@@ -73,9 +75,12 @@ pub fn surroundings(
     }
     // The hospital has agreed to the use of those records, and of no others.
     let records = records.map(|path| path.canonicalize()).transpose()?;
-    let others = policy.data.values().filter_map(|path| path.canonicalize().ok());
-    rules.hide.extend(others.filter(|other| records.as_ref().is_none_or(|own| !own.starts_with(other))));
-    Ok((rules, variables))
+    let all = policy.data.values().filter_map(|path| path.canonicalize().ok());
+    let (visible, others): (Vec<_>, Vec<_>) =
+        all.partition(|it| records.as_ref().is_some_and(|own| own.starts_with(it)));
+    rules.hide.extend(others);
+    // An entry that contains the study's own cannot be hidden, so it is read-only too.
+    Ok((rules, variables, visible.into_iter().min()))
 }
 
 /// Returns once the hospital has approved a revision with another trainer than that of `running`, if `is_stuck` says then

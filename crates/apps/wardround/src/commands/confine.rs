@@ -24,6 +24,9 @@ pub struct Args {
     /// Start in this folder of signed code, which stays readable although it is hidden
     #[arg(long)]
     code: Option<PathBuf>,
+    /// Make these records read-only
+    #[arg(long)]
+    records: Option<PathBuf>,
     #[arg(long)]
     no_network: bool,
     #[arg(long)]
@@ -38,7 +41,7 @@ pub struct Args {
 
 /// Call it before any thread starts.
 pub fn run(
-    Args { namespace, landlock, kit, hide, code, no_network, no_local_services, watchdog, command }: Args,
+    Args { namespace, landlock, kit, hide, code, records, no_network, no_local_services, watchdog, command }: Args,
 ) -> Result<()> {
     if watchdog {
         return Ok(Watchdog::keep_watch()?);
@@ -48,6 +51,7 @@ pub fn run(
         method,
         hidden: kit.map_or(Ok(Vec::new()), |kit| folders_to_hide(&kit, &hide, code.as_deref()))?,
         code,
+        records,
         denies_network: no_network,
         denies_local_services: no_local_services,
     }

@@ -34,26 +34,33 @@ pub fn allow_all(denies_local_services: bool) -> io::Result<()> {
 }
 
 /// Allows everything that lies beside a hidden folder, or beside a folder above one. File names stay visible, and
-/// the files in `readable` can be read.
+/// the files in `readable` can be read. In `records`, only reading is allowed.
 pub fn allow_all_but(
     hidden: &[&Path],
     readable: Option<&Path>,
+    records: Option<&Path>,
     denies_local_services: bool,
 ) -> io::Result<()> {
     let all = AccessFs::from_all(ABI::V3) & !AccessFs::ReadDir;
     let rules =
         handling(all).map_err(|_| io::Error::other("the kernel has no Landlock of version 2 or later"))?;
-    let on_the_way: BTreeSet<_> = hidden.iter().flat_map(|folder| folder.ancestors()).collect();
+    let mut on_the_way: BTreeSet<_> = hidden.iter().flat_map(|folder| folder.ancestors()).collect();
+    on_the_way.extend(records.iter().flat_map(|path| path.ancestors().skip(1)));
     let parents = on_the_way.iter().filter(|folder| !hidden.contains(folder));
     // A rule for a link would apply to its target, which may be hidden.
     let allowed = parents
         .flat_map(|parent| fs::read_dir(parent).into_iter().flatten().flatten())
         .filter(|entry| entry.file_type().is_ok_and(|kind| !kind.is_symlink()))
         .map(|entry| entry.path())
+        .chain(records.map(PathBuf::from))
         .filter(|path| !on_the_way.contains(path.as_path()));
-    let readable = readable.map(|path| (path.into(), AccessFs::ReadFile | AccessFs::Execute));
-    restrict(rules, allowed.map(|path| (path, all)).chain(readable), denies_local_services)
-        .map_err(io::Error::other)
+    let reading = AccessFs::ReadFile | AccessFs::Execute;
+    let with_access = |path: PathBuf| match records {
+        Some(records) if path.starts_with(records) => (path, reading),
+        _ => (path, all),
+    };
+    let readable = readable.map(|path| (path.into(), reading));
+    restrict(rules, allowed.map(with_access).chain(readable), denies_local_services).map_err(io::Error::other)
 }
 
 /// Fails before version 2 (Linux 5.19), under which no trainer could move a file from one folder to another.

@@ -26,6 +26,8 @@ pub struct Confinement {
     /// The folder of signed code, in which the trainer starts. It must be hidden or lie in a hidden folder. The trainer can
     /// read it all the same, and cannot change it.
     pub code: Option<PathBuf>,
+    /// A folder or file of records, which the trainer can read and not change. It is an absolute path without symbolic links.
+    pub records: Option<PathBuf>,
     pub denies_network: bool,
     /// Keeps the trainer from the Unix sockets of other programs. It has no effect without a `method`.
     pub denies_local_services: bool,
@@ -51,14 +53,15 @@ impl Confinement {
             !self.hidden.iter().any(|other| other != *folder && folder.starts_with(other))
         };
         let hidden: Vec<_> = self.hidden.iter().filter(is_outermost).map(PathBuf::as_path).collect();
+        let records = self.records.as_deref().filter(|path| !hidden.iter().any(|it| path.starts_with(it)));
         match self.method {
             Some(Method::Namespace) => {
-                namespace::cover(&hidden, self.code.as_deref())?;
+                namespace::cover(&hidden, self.code.as_deref(), records)?;
                 processes::continue_inside()?;
                 files::allow_all(self.denies_local_services)?;
             }
             Some(Method::Landlock) => {
-                files::allow_all_but(&hidden, self.code.as_deref(), self.denies_local_services)?;
+                files::allow_all_but(&hidden, self.code.as_deref(), records, self.denies_local_services)?;
                 terminal::leave()?;
                 system_calls::stay_in_process_group()?;
                 system_calls::leave_other_processes_alone()?;

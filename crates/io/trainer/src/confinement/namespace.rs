@@ -1,8 +1,11 @@
 //! Covers folders and files with empty ones, in a mount namespace that only the trainer is in.
 
 use std::collections::BTreeSet;
+use std::ffi::OsString;
+use std::io::ErrorKind;
 use std::os::fd::AsRawFd;
-use std::path::Path;
+use std::os::unix::ffi::OsStringExt;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use rustix::fs::{StatVfsMountFlags, statvfs};
@@ -14,17 +17,18 @@ use rustix::thread::{UnshareFlags, unshare_unsafe};
 
 use super::ssh_config::Included;
 
-/// The folder `readable` shows through its cover, and is read-only.
-pub fn cover(hidden: &[&Path], readable: Option<&Path>) -> io::Result<()> {
+/// The folder `readable` shows through its cover, and is read-only. So are the `records`.
+pub fn cover(hidden: &[&Path], readable: Option<&Path>, records: Option<&Path>) -> io::Result<()> {
     let ssh_config = (!geteuid().is_root()).then(Included::find);
     enter_namespace()?;
     // Disks that the hospital mounts later still appear here, and the covers appear nowhere else.
     mount_change("/", MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC)?;
+    records.into_iter().try_for_each(protect)?;
     let readable = readable.map(|path| fs::File::open(path).map(|folder| (path, folder))).transpose()?;
     // What is put into the first hidden folder lies below its cover in the end.
     if let Some(&scratch) = hidden.iter().find(|path| path.is_dir()) {
         mount_empty(scratch, MountFlags::empty())?;
-        pin_parents(hidden, scratch)?;
+        pin_parents(&[hidden, records.as_slice()].concat(), scratch)?;
         ssh_config.into_iter().for_each(|included| included.cover_with_copies(scratch));
     }
     hidden.iter().try_for_each(|folder| match &readable {
@@ -40,6 +44,42 @@ fn cover_all_but(folder: &Path, path: &Path, opened: &fs::File) -> io::Result<()
     fs::create_dir_all(path)?;
     mount_remount(folder, MountFlags::BIND | MountFlags::RDONLY, "")?;
     mount_bind(format!("/proc/self/fd/{}", opened.as_raw_fd()), path)?;
+    make_read_only(path)
+}
+
+/// Makes this path read-only, with every disk that is mounted below it.
+fn protect(path: &Path) -> io::Result<()> {
+    mount_bind_recursive(path, path)?;
+    make_read_only(path)?;
+    let mounts = fs::read("/proc/self/mounts")?;
+    let places =
+        mounts.split(|&byte| byte == b'\n').filter_map(|line| line.split(|&byte| byte == b' ').nth(1));
+    for place in places.map(unescape).filter(|place| place.starts_with(path)) {
+        // The list also has mounts that others cover, and those that this user cannot reach.
+        if let Err(error) = make_read_only(&place)
+            && !matches!(
+                error.kind(),
+                ErrorKind::NotFound | ErrorKind::PermissionDenied | ErrorKind::InvalidInput
+            )
+        {
+            return Err(error);
+        }
+    }
+    Ok(())
+}
+
+/// The kernel writes a space in a mount's path as `\040`, and a tab, a line break and a backslash likewise.
+fn unescape(written: &[u8]) -> PathBuf {
+    let mut parts = written.split(|&byte| byte == b'\\');
+    let mut path = parts.next().unwrap_or_default().to_vec();
+    for (digits, rest) in parts.filter_map(|part| part.split_at_checked(3)) {
+        path.push(digits.iter().fold(0, |byte, digit| byte << 3 | digit & 7));
+        path.extend(rest);
+    }
+    OsString::from_vec(path).into()
+}
+
+fn make_read_only(path: &Path) -> io::Result<()> {
     // In a user namespace, a mount must keep these flags of the disk that it comes from.
     let locked = StatVfsMountFlags::NOSUID | StatVfsMountFlags::NODEV | StatVfsMountFlags::NOEXEC;
     let locked = MountFlags::from_bits_truncate((statvfs(path)?.f_flag & locked).bits() as u32);
