@@ -293,3 +293,4 @@ These entries have the measurements of their day, and the tuning that followed. 
 - [A second sweep, and stricter checks](second-sweep-after-the-fixes.md)
 - [The tests that failed, flickered or had been loosened in release 0.4.0](weak-tests-of-0.4.0.md)
 - [The scripts that showed the known bugs of 0.5.0, run again](known-bugs-rerun.md)
+- [The known issues, judged again for release 0.6.0](known-issues-of-0.6.0.md)

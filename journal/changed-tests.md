@@ -2244,3 +2244,11 @@ Beyond the design, the manual now admits two more things about large tensors. Th
 | `false_marks_and_inflated_steps_together_…` | **Looser:** 30 repeats in 60 versions, from 24, which is that one more in each of the six attacked versions. The limit on bits is unchanged. |
 | `false_samples_in_an_idle_tensor_…` | **Looser** for the larger lie, which takes five attempts and so a training. The smaller one must now take three, from four. |
 | The tests that expected a name, in `tiny_steps.rs`, `precision.rs`, `rounds.rs`, `odd_studies.rs` and `test_accuracy.py` | Stricter. They demand an accurate step. |
+
+## Known issues that moved, and teams of related studies
+
+| Test | Change | Why |
+|---|---|---|
+| The ten expected failures of [the nine issues that moved](known-issues-of-0.6.0.md) | Each is now a passing test of what holds, and `test_open_disks.py` is gone. Those of `resumed-with-memory`, `forced-start-leaves-a-proof` and `member-fills-the-log` no longer show the limit itself. | Those faults are outside the promises. A second reader has read the moves. |
+| The solver | **Stricter.** It excuses no site of a lost study, and also plays related studies in turn. | [The bug is fixed](bugs/teams-of-another-study.md). |
+| Two tests in `lost_teams.rs` | They expect one more exposed site, which is enrolled and outside the study. | A restore may have lost a study that counted it. |

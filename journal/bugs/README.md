@@ -433,6 +433,25 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A newcomer can be put beside sites that an earlier sum has shown](newcomer-beside-exposed-sites.md)
 - [An honest site that rebooted before each of two honest wraps was suspended](reboot-before-a-wrap.md)
 - [An extremely small step of a large tensor is saved outside its precision](unresolved-steps.md)
+- [A retry in which another site is the idle one shows the nodes two sites' updates](idle-sites-swap.md)
+- [Five ways in which milestones failed](milestones-miss-cases.md)
+- [A revision does not name a site that was its newcomers' mate in a later study](teams-of-another-study.md)
+- [Once all nodes have restarted, `status` forgets why an agent has exited](cause-is-forgotten.md)
+- [Signed code could change the records that it was given](signed-code-changes-records.md)
+
+## Limits that are outside the promises
+
+[The threat model](../../docs/threat-model.md#faults-outside-the-promises) lists these, and [the judgement of the known issues](../known-issues-of-0.6.0.md) says why.
+
+- [Versions and the log are lost if every copy of them is](every-copy-lost.md)
+- [After `--trust-disk`, a silent replica that comes back can vouch for an old disk](forced-start-leaves-a-proof.md)
+- [A replica that is resumed with its memory skips the recovery gate](resumed-with-memory.md)
+- [Old copies of a whole former cluster can run again](copies-of-removed-nodes.md)
+- [A replica that lies can destroy the log](lying-replica.md)
+- [If two replicas restart while the third is down, a wrong clock on one misdates audit lines](two-clocks-disagree.md)
+- [A lying coordinator can save a model that is not the mean](false-mean.md)
+- [With noise, a needed site that loses its state in two spoiled rounds needs an operator](state-lost-twice.md)
+- [A member could add about 40 MB of audit lines a day](member-fills-the-log.md)
 
 ## Bugs that are open
 
@@ -448,23 +467,15 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A hung trainer holds a round for more than ten time boxes if no other site can take its place](more-than-ten-boxes.md)
 - [A large model's round is repeated where release 0.3.0 saved it](needless-repeats.md)
 - [A launcher that relays through pipes carries the unmasked update](launchers-carry-updates.md)
-- [A lying coordinator can save a model that is not the mean](false-mean.md)
-- [A member could add about 40 MB of audit lines a day](member-fills-the-log.md)
 - [A missing site holds a round for a day, or a study of named sums for good](required-site-missing.md)
 - [A step misses its precision if the mean nearly cancels the server's momentum](cancelled-momentum.md)
-- [Once all nodes have restarted, `status` forgets why an agent has exited](cause-is-forgotten.md)
 - [A named sum can show a single patient](sums-show-patients.md)
 - [A needed holder that withholds its shares is not shut out](unnamed-holders.md)
 - [A node that is cut off shows its status to revoked members](revoked-staff.md)
 - [A node that is only somewhat slow does not step aside](slow-node-stays.md)
 - [A node's memory grows with every version](memory-grows.md)
 - [A party that has reached only a thief since a rotation of the key still trusts the thief](thief-after-rotation.md)
-- [A replica that is resumed with its memory skips the recovery gate](resumed-with-memory.md)
-- [A replica that lies can destroy the log](lying-replica.md)
-- [If two replicas restart while the third is down, a wrong clock on one misdates audit lines](two-clocks-disagree.md)
-- [A revision does not name a site that was its newcomers' mate in a later study](teams-of-another-study.md)
 - [A restore with a fresh kit forgets the revocations and convictions after its backup](restore-forgets-revocations.md)
-- [A retry in which another site is the idle one shows the nodes two sites' updates](idle-sites-swap.md)
 - [A round can be lost for want of holders while a quorum is online](too-few-holders.md)
 - [A site that claims many records holds a round for ten boxes](claimed-records-stretch.md)
 - [A site that is restored from a copy forgets what it has sent and spent](restored-site-forgets.md)
@@ -475,7 +486,6 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A sum that is only just balanced is still nearly its heaviest site's update](heavy-site-shows.md)
 - [A version can be the update of one site whose step dwarfs all the others](large-update-shows.md)
 - [A withdrawal can tell a lying coordinator whether a patient is at a named site](telling-withdrawal.md)
-- [After `--trust-disk`, a silent replica that comes back can vouch for an old disk](forced-start-leaves-a-proof.md)
 - [An agent that stops for lack of time shows a bound on its number of patients](refusal-shows-patient-count.md)
 - [An aggregator can spoil one round of each study](aggregator-spoils-a-round.md)
 - [An aggregator that forges an invitation can stop the sites that poll it](aggregator-holds-its-sites.md)
@@ -485,10 +495,8 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [Benching does not find two poisoners](two-poisoners.md)
 - [Colluders cost one round each](colluders-cost-rounds.md)
 - [During validation, a replica's disk holds a sum that may never be saved](unsaved-sum-on-disk.md)
-- [Five ways in which milestones failed](milestones-miss-cases.md)
 - [If all updates grow after a lost sum that clipped a site, the study waits for the root](grown-updates-wait.md)
 - [Many tensors take agents and nodes past their bounds on memory](many-tensors.md)
-- [Old copies of a whole former cluster can run again](copies-of-removed-nodes.md)
 - [One hostile site can have rounds repeated, or make uploads far longer](repeats-on-purpose.md)
 - [Poison of an ordinary size is counted](ordinary-poison.md)
 - [Rare stalls of a majority that runs](rare-stalls-of-replicas.md)
@@ -501,10 +509,8 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [Two evaluations of nearly the same model can show one hospital's figures](figures-of-one-model.md)
 - [Two studies from nearly the same model show a hospital's update](nearly-equal-models.md)
 - [Updates with few values can still be read in some cases](blur-leaves-traces.md)
-- [Versions and the log are lost if every copy of them is](every-copy-lost.md)
 - [With exact metrics, a hidden count can sometimes be worked out](hidden-count-follows.md)
 - [With named sums, one site can have every round aborted](one-site-disagrees.md)
-- [With noise, a needed site that loses its state in two spoiled rounds needs an operator](state-lost-twice.md)
 - [With noise, an agent passes its bound on memory](noise-needs-memory.md)
 - [With one replica of three gone, another that loses power waits for an operator](power-loss-with-one-gone.md)
 - [Without noise, a value that only one site moved shows in the sum, and so does an update that was rounded to a fine grid](values-show-in-sum.md)

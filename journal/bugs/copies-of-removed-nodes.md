@@ -1,6 +1,6 @@
 # Old copies of a whole former cluster can run again
 
-**This bug is open.**
+**This is a limit, and no open bug.** It lies [outside the promises](../../docs/threat-model.md#faults-outside-the-promises).
 
 ## How it shows
 
@@ -29,4 +29,4 @@ The remedy is to destroy a removed node's kit and data, or else to [rotate the c
 
 ## The test
 
-`copies_of_removed_nodes_with_their_kits_form_no_second_cluster`, in `cargo test --workspace --test alliance former_nodes`, is expected to fail.
+`after_a_rotation_a_member_that_knows_the_new_key_refuses_copies_of_the_former_cluster`, in `cargo test --workspace --test alliance former_nodes`, shows both the limit and the remedy.

@@ -1,6 +1,6 @@
 # Versions and the log are lost if every copy of them is
 
-**This bug is open.**
+**This is a limit, and no open bug.** It lies [outside the promises](../../docs/threat-model.md#faults-outside-the-promises).
 
 **How it shows.** An independent review recorded both (P3, H9). After the loss of all disks, `cluster restore` goes on without the versions and audit lines that came after the backup. If the same records are lost from every replica's log, the replicas stop, and only a backup brings the cluster back.
 
@@ -20,4 +20,4 @@ We tried it on real processes. Three sites saved ten versions of a small model a
 
 Take two runs that differ only in one audit line after the backup, such as a stranger's refusal, and in which no member is told of anything later. Once the disks are lost, every byte that is left anywhere is the same in both. Any restore gives both the same log, which is wrong for one. So the promise fails as soon as two versions, or one line that nobody exported, came after the backup. Adoption would only narrow the loss, as a later backup does, and it would let one member's file decide the cluster's history. The newest model can be saved by hand: its hash can be compared with the export, and a new study can start from it.
 
-**The test.** `test_every_saved_version_outlasts_the_loss_of_all_disks` in [`test_restores.py`](../../python/tests/test_restores.py), and `test_a_cluster_goes_on_after_every_replicas_log_was_damaged` in [`test_open_disks.py`](../../python/tests/test_open_disks.py).
+**The tests** of what holds are `test_the_loss_of_all_disks_costs_exactly_the_versions_after_the_backup` in [`test_restores.py`](../../python/tests/test_restores.py), and the last in [`test_disks.py`](../../python/tests/test_disks.py).

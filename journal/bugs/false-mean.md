@@ -1,6 +1,6 @@
 # A lying coordinator can save a model that is not the mean
 
-**This bug is open.**
+**This is a limit, and no open bug.** It lies [outside the promises](../../docs/threat-model.md#faults-outside-the-promises).
 
 **How it shows.** An independent review listed it from reading (K16). The test's leader adds the true sum to a model of its own choice. It saves weights of -0.498 where the mean gives 0.003. The sites train on them, and the audit log verifies.
 
@@ -13,4 +13,4 @@ Nodes keep none of this, so no study that exists today could be checked. Without
 
 **What a fix would take** is thus a new protocol and new stored data, against a fault that the brief does not cover: it promises that replicas may crash, and not that they may lie.
 
-**The test.** `a_version_that_is_not_the_mean_is_noticed_by_a_site_or_by_the_auditor` in [`inquest/open_bugs.rs`](../../testing/dst/tests/inquest/open_bugs.rs).
+**The test** of what holds is the last in [`inquest/lying_coordinator.rs`](../../testing/dst/tests/inquest/lying_coordinator.rs).

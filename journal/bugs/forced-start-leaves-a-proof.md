@@ -1,6 +1,6 @@
 # After `--trust-disk`, a silent replica that comes back can vouch for an old disk
 
-**This bug is fixed for farewells.** It stays open if the forced start was on another machine, and the node is later started on its former one.
+**This bug is fixed for farewells.** What is left is a limit [outside the promises](../../docs/threat-model.md#faults-outside-the-promises): the forced start was on another machine, and the node is later started on its former one, which has not been rebooted.
 
 **How it showed.** An independent review of [the witness and the farewell](restart-with-one-gone.md) found it (K1, K111). B stops cleanly and leaves its farewell with C. C is then cut off, but keeps running. After its reboot B waits, and the operator rightly gives `--trust-disk`. A and B save a version.
 Later A is lost, B is put back to a snapshot from that clean stop, and C comes back without having heard from either. B's farewell matched, so B and C went on without the version.
@@ -24,4 +24,4 @@ Now play both at once, with B's first machine cut off instead of destroyed. A an
 This holds for any rule, with perfect clocks too. A lease on the witness is the rule that gives up the second run, for every absence of over 15 minutes. To cover a frozen process, it would have to stop a running majority after any long partition as well. Binding a disk to its machine gives up the first run, and would miss a cloned virtual machine.
 A farewell could become a lease only because it serves a reboot, after which the promises allow a wait. So the runbook forbids the return to the former machine.
 
-**The tests.** `an_old_disk_does_not_vote_beside_a_replica_that_missed_a_forced_start` in [`forced_starts.rs`](../../crates/io/replica/tests/cluster/forced_starts.rs) shows the fix, with a lease of 12 seconds. `test_a_forced_start_waits_until_its_farewell_at_a_silent_replica_has_expired` shows the wait on real nodes. `a_replicas_former_machine_does_not_vote_after_a_forced_start_on_another` is expected to fail.
+**The tests.** `an_old_disk_does_not_vote_beside_a_replica_that_missed_a_forced_start` in [`forced_starts.rs`](../../crates/io/replica/tests/cluster/forced_starts.rs) shows the fix, with a lease of 12 seconds. `test_a_forced_start_waits_until_its_farewell_at_a_silent_replica_has_expired` shows the wait on real nodes. The first test in [`old_machines.rs`](../../crates/io/replica/tests/cluster/old_machines.rs) shows that a rebooted former machine does no harm.

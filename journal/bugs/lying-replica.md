@@ -1,6 +1,6 @@
 # A replica that lies can destroy the log
 
-**This bug is open.** No protocol can fix it while the cluster outlasts the crash of any minority.
+**This is a limit, and no open bug.** It lies [outside the promises](../../docs/threat-model.md#faults-outside-the-promises). No protocol can fix it while the cluster outlasts the crash of any minority.
 
 **How it shows.** Findings S1 and K15 of an independent review. With the kit of a voting replica, one forged snapshot makes another replica install an empty ledger.
 The thief can also keep an honest site suspended, or claim that a false proof was verified. By replacing a replica's state it can also convict one.
@@ -21,4 +21,4 @@ Checks on a snapshot could make the lie harder to tell, and cannot exclude it. A
 **What limits it.** No update is revealed, because sites check every step for themselves. `audit verify` rejects a log with a forged upload, conviction, withdrawal or operator's act,
 and sites' receipts show a log that was replaced. [Kits without a vote](kits-without-a-vote.md) can do none of this. The way back is to revoke the node, rotate the cluster key and restore a backup from before the theft.
 
-**The tests.** In `cargo test --workspace --test alliance thief::`, the three that end in `that_a_replica_forges_is_refused` or `are_refused` show the fix. The one marked `lying-replica` forges a snapshot.
+**The tests.** In `cargo test --workspace --test alliance thief::`, the three that end in `that_a_replica_forges_is_refused` or `are_refused` show the fix. The one that begins with `after_a_replica_has_replaced` forges a snapshot, and takes the way back.

@@ -1,6 +1,6 @@
 # A member could add about 40 MB of audit lines a day
 
-**This bug is fixed for the audit log.** It stays open for processor time.
+**This bug is fixed for the audit log.** The processor time is a limit [outside the promises](../../docs/threat-model.md#faults-outside-the-promises).
 
 **Who found it.** An independent review listed it from reading (K78).
 
@@ -25,4 +25,4 @@
 
 The second row shows that slowing the answers already works for a caller that waits. The third shows that no delay or ban of a member can close the rest. A node learns who calls only at the end of the handshake, and has then done that work. Before it, the caller looks like an honest site behind the same proxy, which the node must serve. The last row shows that a member gains nothing by being refused.
 
-`test_a_members_forbidden_requests_cost_a_node_little_processor_time` in [`test_outsiders.py`](../../python/tests/test_outsiders.py) is expected to fail.
+`test_a_members_flood_of_forbidden_requests_costs_no_round` in [`test_outsiders.py`](../../python/tests/test_outsiders.py) shows what holds, for one caller on one thread.

@@ -1,6 +1,6 @@
 # A replica that is resumed with its memory skips the recovery gate
 
-**This bug is open** (K3). The runbook forbids the step.
+**This is a limit, and no open bug.** It lies [outside the promises](../../docs/threat-model.md#faults-outside-the-promises) (K3). The runbook forbids the step.
 
 **How it shows.** A virtual machine is saved with its memory. The replica in it goes on, and stores a version together with one other. It is then resumed from the saved state, and the other is lost. With the third replica, which lagged, it elects a leader that lacks the version.
 
@@ -18,4 +18,4 @@ So no rule can keep both promises, unless it reads something that differs betwee
 
 The last row is the argument's one assumption. Some hypervisors can be set up to change a generation id at each resume, and on those alone a node could notice it. We had no such machine on which to test that, and did not build it.
 
-**The test.** `a_machine_that_is_resumed_from_a_snapshot_with_its_memory_does_not_vote` in [the replica's `open_bugs.rs`](../../crates/io/replica/tests/cluster/open_bugs.rs) is expected to fail. It cannot copy a process, so it copies a running node's disk and witness, and starts the node on them again.
+**The test** of what holds is the second in [`old_machines.rs`](../../crates/io/replica/tests/cluster/old_machines.rs). The same snapshot, booted without its memory, waits for the replica that has the entry.

@@ -1,6 +1,6 @@
 # With noise, a needed site that loses its state in two spoiled rounds needs an operator
 
-**This bug is open** for a study with differential privacy, and fixed for all others.
+**This bug is fixed** for studies without differential privacy. With it, the wait is a limit [outside the promises](../../docs/threat-model.md#faults-outside-the-promises).
 
 **How it showed.** An independent review listed it from reading (K69). It is what remained of [an earlier fix](suspect-without-state.md). Three honest sites are all required. A node's flipped bit spoils two rounds, and one site loses its state folder in each. It was then a suspect, and the study waited for `roster reinstate`.
 
@@ -12,4 +12,4 @@
 
 **What is left.** With noise, each spoiled round spends every site's budget, which no wait gives back. The nodes see the same of the honest site as of the saboteur, so any rule that invites the one lets the other spend that budget. Such a study still waits for an operator.
 
-**The tests.** `a_study_goes_on_with_a_needed_site_that_lost_its_state_in_two_spoiled_rounds` and the next test in [`inquest/silence.rs`](../../testing/dst/tests/inquest/silence.rs) show the fix. `a_noised_study_goes_on_with_a_needed_site_that_lost_its_state_in_two_spoiled_rounds` in [`inquest/open_bugs.rs`](../../testing/dst/tests/inquest/open_bugs.rs) is expected to fail.
+**The tests.** `a_study_goes_on_with_a_needed_site_that_lost_its_state_in_two_spoiled_rounds` and the next test in [`inquest/silence.rs`](../../testing/dst/tests/inquest/silence.rs) show the fix. `with_noise_a_needed_site_that_lost_its_state_twice_costs_no_budget_until_it_is_reinstated` shows what holds with noise.

@@ -1,8 +1,10 @@
 # If two replicas restart while the third is down, a wrong clock on one misdates audit lines
 
-**This bug is fixed if the replica with the right clock has kept running.** It stays open if both have restarted. It was known (K23), and an independent test of the core showed it (YC8).
+**This bug is fixed if the replica with the right clock has kept running.** If both have restarted, it is a limit [outside the promises](../../docs/threat-model.md#faults-outside-the-promises). It was known (K23), and an independent test of the core showed it (YC8).
 
 **How it shows.** One replica of three started with its clock an hour ahead, while another was down. It was elected, and dated its lines an hour ahead until the third replica returned.
+
+By reading, a clock that is ahead can also make a membership seem to have ended, and end the studies of [a mandate](../../docs/mandates.md) that seems to have expired. Nothing that they saved is lost.
 
 **The cause.** A node starts from its own clock, and only [a majority](../clocks.md) can move its count. Two clocks that disagree are no majority.
 
@@ -14,4 +16,4 @@ Taking the earlier clock would let a machine that has reset to 1970 mislead the 
 
 **The cost.** A report has one more byte, in protocol 9. A machine whose clocks both stood still, as in a paused virtual machine, still calls its clock confirmed. If no third replica answers, a sound replica that restarts beside it now takes its late time too.
 
-**The test.** `a_node_that_starts_with_a_wrong_clock_beside_a_dead_node_goes_by_the_right_one` in [`clock.rs`](../../crates/core/identity/src/clock.rs) is expected to fail.
+**The test** of what holds is the last in [`clock.rs`](../../crates/core/identity/src/clock.rs).

@@ -257,3 +257,19 @@ def log_if_all_is_marked(path: Path) -> bytes | None:
 def cut_log_short(mishaps: Mishaps, node: int) -> None:
     for path in log_files(mishaps, node):
         path.write_bytes(path.read_bytes()[:4096])
+
+
+def test_replicas_whose_logs_are_all_damaged_serve_nothing_and_a_backup_brings_them_back(mishaps):
+    mishaps.start_nodes()
+    mishaps.enrol_sites(["a"])
+    mishaps.operate("cluster wait")
+    mishaps.operate("cluster backup backup")
+    names = [f"node-{node}" for node in NODES]
+    mishaps.end(*names)
+    for node in NODES:
+        cut_log_short(mishaps, node)
+        mishaps.start_node(node)
+    wait_for(lambda: any(map(mishaps.has_exited, names)), "a replica to stop")
+    assert not any(mishaps.ask_afresh(node, "status") for node in NODES)
+    mishaps.restore()
+    assert [line["site"] for line in mishaps.audit("enrolled")] == ["a"]

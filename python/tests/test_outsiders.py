@@ -2,16 +2,13 @@
 
 import contextlib
 import json
-import os
 import time
-from pathlib import Path
 
 import pytest
 from OpenSSL import SSL
 
 from alliance import Alliance
 from cluster import wait_for
-from known_issue import known_issue, promise
 from mishaps import Mishaps
 
 
@@ -156,19 +153,15 @@ def test_a_node_on_an_old_disk_does_not_count_a_flood_again(mishaps):
     assert counted_after_a_start() == counted
 
 
-@known_issue("member-fills-the-log")
-def test_a_members_forbidden_requests_cost_a_node_little_processor_time(mishaps):
-    """The member hangs up, so it waits for no slowed answer."""
-    mishaps.start_nodes()
-    mishaps.enrol_sites("a")
-
-    def seconds_after(requests: int) -> float:
-        for _ in range(requests):
-            with contextlib.suppress(SSL.Error), contextlib.closing(mishaps.connect("a", 1)) as connection:
-                connection.sendall(b"GET /v1/nothing HTTP/1.1\r\nHost: node\r\n\r\n")
-        figures = Path(f"/proc/{mishaps.processes['node-1'].pid}/stat").read_text().split()
-        return (int(figures[13]) + int(figures[14])) / os.sysconf("SC_CLK_TCK")
-
-    after_a_flood = seconds_after(500)
-    more = seconds_after(3000) - after_a_flood
-    promise(more < 0.1, f"its further requests took {more:.1f} s")
+def test_a_members_flood_of_forbidden_requests_costs_no_round(mishaps):
+    """The member hangs up, so it waits for no slowed answer. Its handshakes cost processor time."""
+    mishaps.begin()
+    mishaps.run("alliance issue reader reader --root root --out reader")
+    goal, sent = mishaps.allow(5), 0
+    while sent < 600 or mishaps.status()["version"] < goal:
+        for node in [1, 2, 3] * 50:
+            with contextlib.suppress(SSL.Error), contextlib.closing(mishaps.connect("reader", node)) as link:
+                link.sendall(b"GET /v1/nothing HTTP/1.1\r\nHost: node\r\n\r\n")
+                sent += 1
+    assert not mishaps.audit("aborted")
+    assert any(line["site"] == "reader" for line in mishaps.audit("refused"))

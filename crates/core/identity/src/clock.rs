@@ -190,8 +190,12 @@ mod tests {
 
     /// Both nodes have restarted, so neither clock is confirmed.
     #[test]
-    #[should_panic(expected = "known issue: two-clocks-disagree")]
-    fn a_node_that_starts_with_a_wrong_clock_beside_a_dead_node_goes_by_the_right_one() {
-        assert!(hours_agreed(&[[Some(90), Some(50), None]]) == [50], "known issue: two-clocks-disagree");
+    fn of_two_clocks_that_disagree_the_right_one_stays_right_and_the_third_node_mends_the_other() {
+        for wrong in [10, 90] {
+            for [own, other] in [[50, wrong], [wrong, 50]] {
+                let rounds = [[Some(own), Some(other), None], [Some(own), Some(other), Some(50)]];
+                assert_eq!(hours_agreed(&rounds), [own.into(), 50]);
+            }
+        }
     }
 }

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use wardround_fixtures::{CurrentStudy, admit, root};
-use wardround_identity::{Role, Signed};
+use wardround_fixtures::{CurrentStudy, admit, root, zeros};
+use wardround_identity::{Digest, Role, Signed};
+use wardround_model::Model;
 use wardround_proofs::NoAnswer;
 use wardround_protocol::{Edges, FalseEdge, FullAnswer, Offence, Poll, Reply, SiteQuestion};
 use wardround_secagg::End;
@@ -200,4 +201,20 @@ fn an_honest_answer_or_edge_is_no_evidence() {
         };
         assert!(!conviction.is_proved(&root().public(), &alliance.ledger.study().unwrap().charter.body));
     }
+}
+
+/// The leader adds the true sum to a model of its own choice. Nobody can notice that, as the threat model says.
+#[test]
+fn a_version_that_is_not_the_mean_is_in_the_signed_log_and_costs_no_site_its_good_name() {
+    let mut alliance = Alliance::with_model(3, "invite = 3\nquorum = 3", zeros(100));
+    alliance.save(1);
+    let tensor = alliance.model.tensors().next().unwrap().0.clone();
+    alliance.model = Model::from_tensors([(tensor, (-0.5f32).to_le_bytes().repeat(100))]).unwrap();
+    alliance.save(1);
+    let (tensor, bytes) = alliance.model.tensors().next().unwrap();
+    assert!(tensor.dtype.values(bytes)[0] < -0.4);
+    let hash = Digest::of(alliance.model.bytes()).to_string();
+    alliance.save(1);
+    assert!(alliance.export().lines().any(|line| line.contains(r#""kind":"saved""#) && line.contains(&hash)));
+    assert_eq!((alliance.convicted(), alliance.suspended()), (vec![], vec![]));
 }

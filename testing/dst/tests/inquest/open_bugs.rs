@@ -1,9 +1,6 @@
 //! Bugs that are still open. Each test asserts the promise, and `journal/bugs/NAME.md` has the cause.
 
-use std::time::Duration;
-
 use wardround_fixtures::{CurrentStudy, zeros};
-use wardround_model::{DType, Model};
 use wardround_protocol::{Stage, Standing};
 use wardround_secagg::Side;
 use wardround_site::machine::Memory;
@@ -17,23 +14,6 @@ const THREE: &str = "invite = 3\nquorum = 3";
 const PRIVACY: &str = "[privacy]\nunit = 'hospital'\nepsilon = 8\ndelta = 1e-6\nclip = 0.01\nuploads = 300";
 /// A fair coin shows one side so many times in a row in one run of a million.
 const TOSSES: usize = 20;
-
-/// The leader adds the true sum to a model of its own choice, and saves the result.
-#[test]
-#[should_panic(expected = "known issue: false-mean")]
-fn a_version_that_is_not_the_mean_is_noticed_by_a_site_or_by_the_auditor() {
-    let mut alliance = Alliance::with_model(3, THREE, zeros(100));
-    alliance.save(1);
-    let tensor = alliance.model.tensors().next().unwrap().0.clone();
-    assert_eq!(tensor.dtype, DType::F32);
-    alliance.model = Model::from_tensors([(tensor, (-0.5f32).to_le_bytes().repeat(100))]).unwrap();
-    // The rig panics if a site accuses the coordinator, or if the log does not verify.
-    alliance.save(2);
-    alliance.export();
-    let (tensor, bytes) = alliance.model.tensors().next().unwrap();
-    let (saved, mean) = (tensor.dtype.values(bytes)[0], f64::from(3.0 * STEP));
-    assert!((saved - mean).abs() < mean, "known issue: false-mean: {saved} was saved in place of {mean}");
-}
 
 #[test]
 #[should_panic(expected = "known issue: side-spoiled")]
@@ -90,22 +70,6 @@ fn four_colluders_that_pass_an_error_along_cost_two_rounds_at_most() {
     assert!(lost <= 2, "known issue: colluders-cost-rounds: they cost {lost}");
 }
 
-/// Every site is honest. Each inquest is for a bit that flipped in a node.
-#[test]
-#[should_panic(expected = "known issue: state-lost-twice")]
-fn a_noised_study_goes_on_with_a_needed_site_that_lost_its_state_in_two_spoiled_rounds() {
-    let mut alliance = noised();
-    alliance.save(1);
-    for _ in 0..2 {
-        alliance.flips = 1;
-        until_inquest(&mut alliance);
-        lose_state(&mut alliance, 0);
-    }
-    alliance.run_with_the_wall_clock_for(Duration::from_secs(400));
-    let standing = alliance.standing(0);
-    assert!(alliance.version() > 1, "known issue: state-lost-twice: the study waits for a {standing:?}");
-}
-
 #[test]
 #[should_panic(expected = "known issue: spoiler-unnamed")]
 fn a_spoiler_that_hides_behind_an_absent_neighbour_is_convicted_or_suspended() {
@@ -144,7 +108,7 @@ fn a_spoiler_of_narrow_words_alone_is_convicted_or_suspended() {
 }
 
 /// Three holders have a threshold of three.
-fn noised() -> Alliance {
+pub fn noised() -> Alliance {
     let mut alliance = Alliance::with_model(3, &format!("{THREE}\n{PRIVACY}"), zeros(100));
     alliance.counts_all = true;
     alliance

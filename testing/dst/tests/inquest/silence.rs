@@ -127,6 +127,27 @@ fn a_silent_cheat_that_the_quorum_needs_is_a_suspect_after_two_rounds_and_an_ope
     assert_clean(&mut alliance);
 }
 
+/// Every site is honest, and each inquest is for a bit that flipped in a node. A saboteur would look the same.
+#[test]
+fn with_noise_a_needed_site_that_lost_its_state_twice_costs_no_budget_until_it_is_reinstated() {
+    let mut alliance = crate::open_bugs::noised();
+    alliance.save(1);
+    for _ in 0..2 {
+        alliance.flips = 1;
+        until_inquest(&mut alliance);
+        lose_state(&mut alliance, 0);
+    }
+    let uploads = |it: &Alliance| it.count(|event| matches!(event, Event::Accepted { .. }));
+    let before = uploads(&alliance);
+    alliance.run_with_the_wall_clock_for(Duration::from_secs(400));
+    assert_eq!((uploads(&alliance), alliance.version()), (before, 1));
+    assert_eq!((alliance.standing(0), alliance.convicted()), (Standing::Suspect, vec![]));
+
+    alliance.operate(Operation::Reinstate(alliance.hospitals[0].me.name.clone()));
+    alliance.save(1);
+    assert_eq!(alliance.standing(0), Standing::Clear);
+}
+
 #[test]
 fn a_pause_is_no_standstill_and_brings_no_suspended_site_back() {
     let mut alliance = Alliance::new(4, "invite = 4\nquorum = 4\ncolluders = 1");

@@ -4,6 +4,7 @@ mod elections;
 mod figures;
 mod forced_starts;
 mod members;
+mod old_machines;
 mod open_bugs;
 mod pipeline;
 mod proofs;

@@ -9,6 +9,7 @@ use wardround_identity::Kit;
 
 use super::nodes;
 use super::nodes::{order, replace, until_the_change_waits_for};
+use super::rotation::{is_fooled, rotate};
 use crate::cluster::Cluster;
 use crate::office::eventually;
 
@@ -52,9 +53,9 @@ async fn a_removed_node_keeps_that_in_its_kit_and_says_so_when_it_is_started_on_
 }
 
 /// The copies hold the same bytes, and hear the same messages, as the founders did after an ordinary power cut.
+/// So they run, as the threat model says.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue: copies-of-removed-nodes")]
-async fn copies_of_removed_nodes_with_their_kits_form_no_second_cluster() {
+async fn after_a_rotation_a_member_that_knows_the_new_key_refuses_copies_of_the_former_cluster() {
     let mut cluster = Cluster::start("1h").await;
     let founders = cluster.office.kit("reader");
     let folders = ["node-1", "node-2", "node-3", "data-1", "data-2", "data-3"];
@@ -62,13 +63,15 @@ async fn copies_of_removed_nodes_with_their_kits_form_no_second_cluster() {
     for old in 1..=3 {
         replace(&mut cluster, old, old + 3).await;
     }
+    rotate(&cluster, "4,5,6").await;
     for id in 1..=6 {
         cluster.kill(id).await;
     }
     put_back(&cluster, &folders);
     (1..=3).for_each(|id| cluster.start_node(id));
-    let leader = leader_of(&founders).await;
-    assert!(leader > 3, "known issue: copies-of-removed-nodes: node {leader} leads a second cluster");
+    let copy = cluster.office.kit(&format!("node-{}", leader_of(&founders).await));
+    assert!(is_fooled(founders, &copy).await);
+    assert!(!is_fooled(cluster.office.kit("operator"), &copy).await);
 }
 
 /// Node 3's kit goes back too, so the founders hold the same bytes as they would if node 3 had lost its disk before the growth.
@@ -168,7 +171,7 @@ fn put_back(cluster: &Cluster, folders: &[&str]) {
 async fn leader_of(founders: &Kit) -> u64 {
     let client = Client::new(founders);
     let leads = async || client.nodes()[0].cluster().await.ok()?.leader;
-    eventually("the founders elect a leader, or the issue is gone", leads).await
+    eventually("the founders elect a leader", leads).await
 }
 
 async fn start_new_node(cluster: &mut Cluster, id: u64) -> String {

@@ -473,7 +473,7 @@ async fn make_after(cluster: &Cluster, nodes: &str, export: &str) -> Signed<Rota
     serde_json::from_str(&cluster.office.read("rotation.json")).unwrap()
 }
 
-async fn rotate(cluster: &Cluster, nodes: &str) -> Signed<Rotation> {
+pub async fn rotate(cluster: &Cluster, nodes: &str) -> Signed<Rotation> {
     let rotation = make(cluster, nodes).await;
     cluster.run("cluster rotate-key rotation.json --kit operator").await;
     rotation
@@ -497,7 +497,7 @@ pub fn serve_as(stolen: &Kit, router: Router) -> JoinHandle<std::io::Result<()>>
     tokio::spawn(wardround_net::serve(listener, stolen, router, Default::default()))
 }
 
-async fn is_fooled(kit: Kit, stolen: &Kit) -> bool {
+pub async fn is_fooled(kit: Kit, stolen: &Kit) -> bool {
     match Node::all(&kit)[0].beside(address_of(stolen).clone()).cluster().await {
         Ok(_) => true,
         Err(Error::Unavailable(why)) if why.contains("has replaced") => false,
