@@ -26,9 +26,9 @@ allow_exact_metrics = true
 """
 
 
-def appoint(stage: Stage, trial: Trial) -> None:
+def appoint(stage: Stage, trial: Trial, mandate: str = MANDATE) -> None:
     weights = [f"s{site} = {trial.weight(site)}\n" for site in range(trial.sites)]
-    Path("mandate.toml").write_text(MANDATE + "".join(weights))
+    Path("mandate.toml").write_text(mandate + "".join(weights))
     stage.offline("alliance", "issue", "lead", "lena", "--out", "lena")
     stage.offline("alliance", "mandate", "mandate.toml", "--out", "lena/mandate.json")
     for site in range(trial.sites):
