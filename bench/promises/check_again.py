@@ -76,7 +76,7 @@ def _check_attempts(lines: list[Row], found: Findings) -> None:
 
 def _has_cause(since: list[Row]) -> bool:
     kinds = Counter(line["kind"] for line in since)
-    reason = next((line["reason"] for line in reversed(since) if line["kind"] == "aborted"), None)
+    reason = next((it.get("reason") for it in reversed(since) if it["kind"] in ("aborted", "measured")), None)
     sealed = {site for line in since if line["kind"] == "sealed" for site in line["sites"]}
     withdrawals = [line for line in since if line["kind"] == "withdrew"]
     failures = Counter(line["site"] for line in withdrawals if line["cause"] != "update_lost")

@@ -85,6 +85,7 @@ def check_rounds(history: History, found: Findings) -> None:
             "sealed",
             "saved",
             "aborted",
+            "measured",
         ):
             current = latest[name]
             found.require(
@@ -126,6 +127,8 @@ def _follow(current: Round, line: Row, revoked: set[int], saved: list[Row], foun
         follows = not saved or line["parent"] == saved[-1]["hash"]
         found.require("versions.one_chain", follows and line["version"] == len(saved) + 1, seq)
         saved.append(line)
+    elif kind == "measured":
+        found.require("quorum.saved_as_sealed", is_sealed, seq)
     elif kind == "aborted":
         current.abort_reason = line["reason"]
 
@@ -212,7 +215,7 @@ def _is_true(reason: str, site: str, round_lines: list[Row], is_revoked: bool) -
         "revoked": is_revoked,
         "not_enrolled": False,
         "late": bool(kinds & {"sealed", "aborted"}),
-        "wrong_round": bool(kinds & {"saved", "aborted"}) or "cohort_formed" not in kinds,
+        "wrong_round": bool(kinds & {"saved", "aborted", "measured"}) or "cohort_formed" not in kinds,
         "not_invited": not is_named("invited"),
         "not_in_cohort": "cohort_formed" in kinds and not is_named("accepted"),
         "withdrawn": is_named("withdrew"),

@@ -26,13 +26,13 @@ def due_repeats(
     """
     due, causes, has_forecast = set[int](), list[str](), False
     for line in (line for line in lines if line.get("study", study) == study):
-        kind, cause = line["kind"], line.get("cause")
+        kind, cause = line["kind"], "no_levels" if line["kind"] == "measured" else line.get("cause")
         if kind in NEW_INPUTS - {"amended"} or (kind == "recalibrated" and cause not in REPEATS_OF_WORDS):
             causes, has_forecast = [], False
         elif kind in ("saved", "scored"):
             found.require("steps.none_unresolved", not line.get("unresolved"), line["seq"])
             causes, has_forecast = [], True
-        elif kind == "recalibrated":
+        elif kind in ("recalibrated", "measured"):
             may_measure = not has_forecast or (values > MEASURES_ONCE and has_swung(line))
             is_due = {
                 "no_levels": may_measure and not causes,

@@ -48,7 +48,7 @@ class Round:
 
     @property
     def has_ended(self) -> bool:
-        return "saved" in self.times or "aborted" in self.times
+        return bool({"saved", "aborted", "measured"} & set(self.times))
 
 
 @dataclass
