@@ -8,7 +8,13 @@ from pathlib import Path
 
 from blake3 import blake3
 from episodes import ADAM, archive_before, back_up, episode, restore_backup, storm
-from episodes_migration import begin_with_the_old_release, folders, migrate_amid_kills, upgrade_sites
+from episodes_migration import (
+    begin_with_the_old_release,
+    folders,
+    migrate_amid_kills,
+    revise_all,
+    upgrade_sites,
+)
 from episodes_proofs import send_a_false_proof
 from record import now
 from stage import Stage
@@ -150,6 +156,7 @@ def migration_to_chunks_and_proofs(stage: Stage) -> None:
     migrate_amid_kills(stage, *folders(*stage.nodes))
     stage.start(*stage.nodes)
     upgrade_sites(stage, *range(stage.sites))
+    revise_all(stage)
     stage.expect_progress("after the migration")
     stage.until("all are counted", lambda: len(stage.lines("saved")[-1]["sites"]) == stage.sites)
     send_a_false_proof(stage, 6, "commitments")

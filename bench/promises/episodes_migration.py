@@ -48,8 +48,11 @@ def upgrade_sites(stage: Stage, *sites: int) -> None:
 def revise_all(stage: Stage) -> None:
     """A study that counted whoever delivered waits for a revision."""
     for trial in stage.trials.values():
+        stage.hold(trial.name, *range(trial.sites), how="unapproved")
         revise(stage, trial)
         approve(stage, trial, *range(trial.sites))
+        time.sleep(3)
+        stage.release(trial.name, *range(trial.sites), how="unapproved")
 
 
 @episode
@@ -112,7 +115,7 @@ def migration(stage: Stage) -> None:
     stage.operate("roster", "revoke", "s6", logs={"kind": "revoked", "site": "s6"})
     rotate(stage, 2)
     stage.operate("cluster", "rotate-key", "2.json", logs={"kind": "key_rotated"}, tries=3)
-    Path("amended.toml").write_text(stage.trials["adam"].text(learning_rate=0.02))
+    Path("amended.toml").write_text(stage.trials["adam"].text(is_old=True, learning_rate=0.02))
     stage.operate("study", "amend", "amended.toml", logs={"kind": "amended", "study": "adam"})
     stage.expect_progress("while a replica falls behind")
     leader = stage.leader()
