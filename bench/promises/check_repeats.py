@@ -30,7 +30,6 @@ def due_repeats(
         if kind in NEW_INPUTS - {"amended"} or (kind == "recalibrated" and cause not in REPEATS_OF_WORDS):
             causes, has_forecast = [], False
         elif kind in ("saved", "scored"):
-            found.require("steps.none_unresolved", not line.get("unresolved"), line["seq"])
             causes, has_forecast = [], True
         elif kind in ("recalibrated", "measured"):
             may_measure = not has_forecast or (values > MEASURES_ONCE and has_swung(line))

@@ -92,6 +92,15 @@ def large_half_precision(stage: Stage) -> None:
 
 
 @episode
+def large_with_noise(stage: Stage) -> None:
+    """Noised ring rows lose two sums, a restarted site and the leader's disk."""
+    stage.begin(3, [Trial("mean", 5, 4, 20, has_noise=True, values=VALUES)], limit_s=90)
+    lose_sums(stage, 2, restarting={1: 4})
+    while_the_leader_dies(stage, lambda: None, loses_disk=True)
+    stage.expect_progress("after two lost sums", limit_s=90)
+
+
+@episode
 def large_beside_small_with_one_agent(stage: Stage) -> None:
     """Agents with `--all` run a large study and a small one with signed code, which is revised."""
     stage.hosts = set(range(6))
