@@ -65,7 +65,11 @@ def wrong_folder(stage: Stage) -> None:
         for node in stage.nodes:
             Path(f"node-{node}/milestone.json").unlink()
 
-    stage.begin(3, [Trial("adam", 5, 4, optimizer=ADAM)], before_start=run_an_earlier_cluster)
+    def found() -> None:
+        stage.run("cluster", "found", "--kit", "operator")
+
+    trial = Trial("adam", 5, 4, optimizer=ADAM)
+    stage.begin(3, [trial], before_start=run_an_earlier_cluster, before_sites=found)
     for choose in (lambda: stage.followers()[0], stage.leader):
         stage.settle()
         node = choose()
@@ -154,6 +158,13 @@ def broken_validation(stage: Stage) -> None:
         stage.expect_progress("while the leader's command is broken")
         broken.unlink()
         stage.expect_progress("after the command was mended")
+
+    def are_mended() -> bool:
+        logs = [log.read_text() for log in stage.record.folder.glob("node-*.log")]
+        return all(it.rfind("can validate mean again") >= it.rfind("cannot validate mean") for it in logs)
+
+    # Until then a node tries its command on a saved version, which the gate would take for a new one.
+    stage.until("every command works again", are_mended)
     with stage.gate("mean") as held:
         stage.veto("mean", held)
     stage.expect_progress("after a rejection")

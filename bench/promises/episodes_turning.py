@@ -55,8 +55,8 @@ def faults_after_samples(stage: Stage) -> None:
     begin_large(stage, swinging(4_300_000))
 
     def samples_are_in() -> None:
-        known = len(stage.lines("recalibrated", cause="no_levels"))
-        stage.until("samples come", lambda: stage.lines("recalibrated", cause="no_levels")[known:], LIMIT_S)
+        known = len(stage.lines("measured"))
+        stage.until("samples come", lambda: stage.lines("measured")[known:], LIMIT_S)
 
     strike_at(stage, samples_are_in)
 

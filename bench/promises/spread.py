@@ -7,6 +7,7 @@ import socket
 import subprocess
 import sys
 import tempfile
+from collections.abc import Callable
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from dataclasses import dataclass
 from pathlib import Path
@@ -16,6 +17,7 @@ from record import now
 #: From here on, the kernel gives ports to outgoing connections.
 FIRST_OUTGOING_PORT = 32768
 PORTS_IN_A_BLOCK = 20
+HELD, FAILED = "Held", "FAILED"
 
 
 @dataclass
@@ -26,8 +28,10 @@ class Job:
     doctoring: list[object]
     cores: int
     ports: int
-    #: Whether its large files are deleted if it passes.
+    #: Whether its large files are deleted, unless it fails for an unknown cause.
     is_tidy: bool
+    #: Gives the known causes of its failure, once it has run.
+    explain: Callable[[], list[str]]
 
 
 def parse_cores(text: str) -> set[int]:
@@ -35,9 +39,9 @@ def parse_cores(text: str) -> set[int]:
     return {core for span in spans for core in range(int(span[0]), int(span[-1]) + 1)}
 
 
-def spread(jobs: list[Job], room: int, first_port: int, limit_s: float) -> dict[str, bool]:
-    """Starts the jobs in order. Tells of each that began within the limit whether it passed."""
-    running, results, end = dict[Future[bool], int](), dict[str, Future[bool]](), now() + limit_s
+def spread(jobs: list[Job], room: int, first_port: int, limit_s: float) -> dict[str, str]:
+    """Starts the jobs in order, and gives the outcome of each that began within the limit."""
+    running, results, end = dict[Future[str], int](), dict[str, Future[str]](), now() + limit_s
     with ThreadPoolExecutor(room) as pool:
         for job in jobs:
             while running and sum(running.values()) + job.cores > room:
@@ -61,17 +65,19 @@ def _claim_ports(lowest: int, count: int) -> tuple[int, contextlib.ExitStack]:
     sys.exit(f"too few ports are free between --port and {FIRST_OUTGOING_PORT}")
 
 
-def _run(job: Job, port: int, claims: contextlib.ExitStack) -> bool:
+def _run(job: Job, port: int, claims: contextlib.ExitStack) -> str:
     with claims:
         has_passed, said = _call([*job.playing, f"--port={port}"])
+    causes = job.explain()
+    outcome = HELD if has_passed else f"Broken by {' and '.join(causes)}" if causes else FAILED
     if job.doctoring:
         is_noticed, more = _call(job.doctoring)
-        has_passed, said = has_passed and is_noticed, said + more
+        outcome, said = outcome if is_noticed else FAILED, said + more
     print(f"== {job.folder.name}\n{said}", flush=True)
-    if job.is_tidy and has_passed:
+    if job.is_tidy and outcome != FAILED:
         for folder in ("kits", "record/models"):
             shutil.rmtree(job.folder / folder, ignore_errors=True)
-    return has_passed
+    return outcome
 
 
 def _call(script: list[object]) -> tuple[bool, str]:
