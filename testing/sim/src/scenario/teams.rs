@@ -28,19 +28,20 @@ impl Scenario {
     }
 
     pub(super) fn with_a_quorum_for_teams(mut self) -> Self {
-        let Study { enrolled, invited, quorum, .. } = &mut self.study;
+        let Study { enrolled, invited, quorum, colluders, .. } = &mut self.study;
         if !self.declared.teams || quorum == enrolled {
             return self;
         }
+        let least = colluders.map_or(0, |colluders| colluders as usize + 2).max(LEAST_TEAM);
         let dropouts: f64 = self.dropouts.fractions.iter().map(|&(_, fraction)| fraction).sum();
         if dropouts > 0.0 {
-            *quorum = (*invited * QUORUM_PERCENT / 100).max(LEAST_TEAM).min(*quorum);
+            *quorum = (*invited * QUORUM_PERCENT / 100).max(least).min(*quorum);
         }
         let (sizes, invited) = (Form::Threes.sizes(*enrolled), *invited);
         let absent = dropouts + self.most_senders_left_out() as f64 / invited as f64;
         let turnout = Turnout::of(sizes, invited, absent.min(1.0));
         if turnout.chance_below(self.study.quorum) > 0.5 {
-            self.study.quorum = turnout.highest_quorum(TOLERABLE_MISSES).max(LEAST_TEAM);
+            self.study.quorum = turnout.highest_quorum(TOLERABLE_MISSES).max(least);
         }
         self
     }
@@ -82,6 +83,14 @@ mod tests {
         for more in ["dropouts.mid_upload = 0.2", senders] {
             assert_eq!(with(18, more).study.quorum, 9);
         }
+    }
+
+    #[test]
+    fn a_lowered_quorum_still_hides_a_site_from_the_colluders() {
+        let text = "study = { enrolled = 14, quorum = 12, rounds = 1, colluders = 2 }
+            dropouts.mid_upload = 0.2
+            model.tensors = [{ name = 'w', shape = [4], dist = 'normal', scale = 1.0 }]";
+        assert_eq!(Scenario::parse(&with_teams(text).unwrap()).unwrap().study.quorum, 4);
     }
 
     #[test]
