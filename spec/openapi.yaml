@@ -1119,7 +1119,7 @@ components:
             round: {$ref: "#/components/schemas/Count"}
             cause: {$ref: "#/components/schemas/RepeatCause"}
     RepeatCause:
-      enum: [no_median, updates_grew, bounds_fixed, no_levels, failed_check, misfit, no_bound, outlier, size_jumped, wrapped, too_coarse]
+      enum: [no_median, updates_grew, bounds_fixed, failed_check, misfit, no_bound, outlier, size_jumped, wrapped, too_coarse]
     UpdateLimits:
       description: The charter's limits on one site's update. `by_name` gives `max_abs_update` for tensors whose names match a pattern.
       type: object

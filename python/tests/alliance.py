@@ -106,11 +106,6 @@ class Alliance(contextlib.ExitStack):
         lines = self.attempt(f"audit export --kit operator --kind {kind}", check=True).stdout.splitlines()
         return list(map(json.loads, lines))
 
-    def lost_rounds(self) -> list[dict]:
-        """The aborted rounds, but for a first one that only measured a large model's steps."""
-        measured = [line["round"] for line in self.audit("recalibrated") if line["cause"] == "no_levels"]
-        return [line for line in self.audit("aborted") if line["round"] != 1 or 1 not in measured]
-
     def operate(self, line: str):
         return self.run(f"{line} --kit operator --timeout {TIMEOUT_S}s")
 

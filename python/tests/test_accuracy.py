@@ -12,7 +12,9 @@ SIGN = "study sign study.toml --root root --out charter.json"
 
 
 def causes(scripted) -> list[str]:
-    return [line["cause"] for line in scripted.audit("recalibrated")]
+    """Why each round was followed by another on the same model."""
+    lines = sorted(scripted.audit("measured") + scripted.audit("recalibrated"), key=lambda line: line["seq"])
+    return [line.get("cause", "measured") for line in lines]
 
 
 def wait_for_repeat(scripted, cause: str) -> str:
@@ -79,7 +81,7 @@ def test_running_statistics_that_have_settled_do_not_stop_a_study(scripted):
     scripted.launch()
     scripted.allow(2)
     wait_for(lambda: scripted.status()["version"] == 2 or causes(scripted)[1:], "a verdict")
-    assert causes(scripted) == ["no_levels"]
+    assert causes(scripted) == ["measured"] and not scripted.audit("aborted")
     truth = np.mean([scripted.noted("new", 1, site)["running_var"] for site in range(5)], 0, float)
     assert error(scripted.model(2)["running_var"], truth) < 1e-6
 
@@ -117,7 +119,7 @@ def test_a_large_model_keeps_to_its_precision_with_the_uploads_that_plan_foretel
     scripted.open('new["w"] += 1e-3 * draw(1_000_000, task.version, site)')
     scripted.play(3, {"w": np.zeros(1_000_000, np.float32)}, precision=precision)
     errors = [error(scripted.step(version), scripted.mean_update(version)) for version in (1, 2, 3)]
-    assert precision / 10 < min(errors) and max(errors) < precision and causes(scripted) == ["no_levels"]
+    assert precision / 10 < min(errors) and max(errors) < precision and causes(scripted) == ["measured"]
     assert (
         f"at most {precision} times its size"
         in scripted.attempt("approve charter.json --kit s0 --show").stdout
@@ -171,7 +173,7 @@ def test_fedadam_with_a_tiny_tau_is_refused_or_accurate_on_a_large_model(scripte
         mean = scripted.mean_update(version)
         first, second = 0.9 * first + 0.1 * mean, 0.99 * second + 0.01 * mean**2
         assert error(scripted.step(version), 1e-4 * first / (np.sqrt(second) + 1e-6)) < 1e-3
-    assert causes(scripted) in (["no_levels"], ["no_levels", "misfit"])
+    assert causes(scripted) in (["measured"], ["measured", "misfit"])
 
 
 def test_fixed_bounds_that_would_clip_every_site_hold_the_study_until_a_revision_frees_them(scripted):

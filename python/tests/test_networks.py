@@ -27,7 +27,7 @@ def test_a_study_runs_through_squid(alliance):
     alliance.start_study(parameters=1_000_000)
     alliance.start_sites(HTTPS_PROXY=f"http://mercy:secret@127.0.0.1:{squid}")
     alliance.finish()
-    assert not alliance.lost_rounds()
+    assert not alliance.audit("aborted") and len(alliance.audit("measured")) <= 1
 
 
 def test_one_outbound_port_is_enough_through_squid_and_then_haproxy(alliance):
@@ -37,7 +37,7 @@ def test_one_outbound_port_is_enough_through_squid_and_then_haproxy(alliance):
     alliance.start_study(parameters=1_000_000)
     alliance.start_sites(HTTPS_PROXY=f"http://mercy:secret@127.0.0.1:{start_squid(alliance, [port])}")
     alliance.finish()
-    assert not alliance.lost_rounds()
+    assert not alliance.audit("aborted") and len(alliance.audit("measured")) <= 1
 
 
 def test_behind_a_balancer_a_broken_upload_goes_on_at_the_node_that_has_its_start(alliance):

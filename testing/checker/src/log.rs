@@ -106,6 +106,9 @@ pub enum Event {
         round: u64,
     },
     Saved(Saved),
+    Measured {
+        round: u64,
+    },
     Aborted {
         round: u64,
         reason: String,

@@ -84,7 +84,7 @@ impl<'a> Round<'a> {
             Event::Sealed { sites, .. } => self.seals.push((seq, sites)),
             Event::Confirmed { .. } => self.confirmed = Some(seq),
             Event::Opened { .. } => self.opened = Some(seq),
-            Event::Saved(_) | Event::Aborted { .. } => self.ends.push(seq),
+            Event::Saved(_) | Event::Measured { .. } | Event::Aborted { .. } => self.ends.push(seq),
             _ => {}
         }
     }
@@ -99,6 +99,7 @@ pub fn round_of(event: &Event) -> Option<u64> {
         | Event::Sealed { round, .. }
         | Event::Confirmed { round }
         | Event::Opened { round, .. }
+        | Event::Measured { round }
         | Event::Aborted { round, .. } => Some(*round),
         Event::CohortFormed(cohort) => Some(cohort.round),
         Event::Accepted(acceptance) => Some(acceptance.upload.round),

@@ -51,6 +51,7 @@ impl Coverage {
             }
             Event::AggregatorBarred { .. } => self.reach("aggregator: barred for showing nothing"),
             Event::Suspended { .. } => self.reach("site: suspended"),
+            Event::Measured { .. } => self.reach("round: measured"),
             Event::Recalibrated { cause, .. } => self.reach(format!("repeated: {cause:?}")),
             Event::Voided { .. } => self.reach("round: batch voided"),
             Event::RevisionProposed { charter, .. } if charter.body.lead().is_some() => {

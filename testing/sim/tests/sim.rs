@@ -229,12 +229,12 @@ fn each_tensor_stays_accurate_through_jumps_of_scale_and_bad_trainers() {
 fn a_round_that_is_repeated_for_its_reports_opens_no_update_though_nodes_fail_in_the_first_pass() {
     let (report, audit) = pass_with_audit("two_passes.toml");
     let aborted =
-        Vec::from_iter(audit.iter().filter(|it| it["kind"] == "recalibrated" && it["cause"] != "no_levels"));
+        Vec::from_iter(audit.iter().filter(|it| it["kind"] == "recalibrated"));
     assert_eq!((rounds_lost(&report), aborted.len()), (1, 1));
     let has =
         |kind: &str| audit.iter().any(|line| line["kind"] == kind && line["round"] == aborted[0]["round"]);
     assert!(has("confirmed") && !has("opened"));
-    assert_eq!(report["sums_discarded"], report["repeated_rounds"]["no_levels"]);
+    assert_eq!(report["sums_discarded"], report["measuring_rounds"]);
 }
 
 #[test]
@@ -294,7 +294,7 @@ fn losing_the_majority_after_the_seal_costs_no_round() {
 fn a_power_cut_of_all_nodes_costs_no_round_at_any_moment_and_neither_does_an_outage_of_half_the_sites() {
     let report = pass("power_cuts.toml");
     assert_eq!((rounds_lost(&report), &report["trainings_repeated"]), (0, &0.into()));
-    assert_eq!(report["sums_discarded"], report["repeated_rounds"]["no_levels"]);
+    assert_eq!(report["sums_discarded"], report["measuring_rounds"]);
 }
 
 #[test]

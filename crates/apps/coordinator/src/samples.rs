@@ -195,6 +195,7 @@ fn documents() -> Samples {
         Confirmed { round },
         Opened { round, is_zero },
         Saved { round, version, hash, parent, code, sites, clipped_sites, clip_norm, blurred_sites, metrics, epsilon_spent, zeroed_variances },
+        Measured { round },
         Recalibrated { round, cause },
         Aborted { round, reason },
         VersionsLost { after, version },

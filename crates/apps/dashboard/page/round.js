@@ -67,6 +67,7 @@ byId("sites").onkeydown = (event) => {
 };
 
 function ending(last) {
+  if (last?.measured) return "Measured the large tensors' steps. The updates come next";
   if (last?.repeated) return `To be repeated, because ${last.repeated}`;
   if (last?.aborted) return `Aborted: ${words(last.aborted)}`;
   return last?.version ? `Saved as version ${count(last.version)} after ${duration(last.ended_ms)}` : "";

@@ -140,8 +140,8 @@ export function drawTimes({ history }) {
   if (!rounds.length) return Chart.empty("times", "No round has ended yet.");
   const [first, longest] = [rounds[0].round, Math.max(...rounds.map((round) => round.ended_ms))];
   const chart = new Chart("times", integers(first - 0.5, first + Math.max(rounds.length, LEAST_BARS) - 0.5), times(longest));
-  for (const { round, cohort_ms, sealed_ms, ended_ms, aborted, repeated, accepted, clipped_sites } of rounds) {
-    const outcome = aborted ?? `${accepted} sites counted, ${clipped_sites} clipped`;
+  for (const { round, cohort_ms, sealed_ms, ended_ms, aborted, repeated, measured, accepted, clipped_sites } of rounds) {
+    const outcome = aborted ?? (measured ? "measured the large tensors' steps" : `${accepted} sites counted, ${clipped_sites} clipped`);
     const tooltip = `Round ${round}: ${duration(ended_ms)}, ${repeated ? `repeated because ${repeated}` : outcome}`;
     const bar = (tone, ...span) => chart.bar(tone, [round - 0.4, round + 0.4], span, tooltip);
     if (aborted) {

@@ -68,6 +68,8 @@ pub struct Round {
     aborted: Option<AbortReason>,
     /// Why it was repeated, if its encoding did not fit.
     repeated: Option<String>,
+    /// Whether it ended as planned after measuring the large tensors' steps.
+    measured: bool,
 }
 
 #[derive(Clone, Serialize)]
@@ -198,6 +200,7 @@ impl History {
                     (Some(age_ms), Some(version), clipped_sites)
             }
             Event::Scored { .. } => round.ended_ms = Some(age_ms),
+            Event::Measured { .. } => (round.ended_ms, round.measured) = (Some(age_ms), true),
             Event::Recalibrated { cause, .. } => round.repeated = Some(cause.to_string()),
             Event::Aborted { reason, .. } => (round.ended_ms, round.aborted) = (Some(age_ms), Some(reason)),
             _ => {}

@@ -52,6 +52,7 @@ pub enum RepeatCause {
     NoMedian,
     UpdatesGrew,
     BoundsFixed,
+    /// The attempt only measured, as planned. Users see a `measured` line, and no repeat or abort.
     NoLevels,
     FailedCheck,
     Misfit,

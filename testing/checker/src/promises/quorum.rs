@@ -78,7 +78,7 @@ fn one_round_at_a_time(run: &Run, found: &mut Findings) {
                 open.replace(*round).is_none() && rises
             }
             Event::Saved(saved) => open.take() == Some(saved.round),
-            Event::Aborted { round, .. } => open.take() == Some(*round),
+            Event::Measured { round } | Event::Aborted { round, .. } => open.take() == Some(*round),
             Event::StudyFinished => open.is_none(),
             _ => true,
         };

@@ -39,7 +39,7 @@ fn log_adds_up(env: &Env) -> Finding {
                 ensure!(sites.len() >= env.plan.quorum as usize, "round {round} was saved below the quorum");
                 (open, accepted) = Default::default();
             }
-            Event::Aborted { .. } => (open, accepted) = Default::default(),
+            Event::Measured { .. } | Event::Aborted { .. } => (open, accepted) = Default::default(),
             _ => {}
         }
     }

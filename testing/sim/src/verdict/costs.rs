@@ -212,6 +212,10 @@ fn rounds<'a>(timeline: &'a Timeline) -> BTreeMap<u64, Round<'a>> {
                 let round = rounds.entry(*round).or_default();
                 (round.during_us.end, round.lost_a_site) = (*seen_us, *reason == AbortReason::SiteShutOut);
             }
+            Event::Measured { round } => {
+                let round = rounds.entry(*round).or_default();
+                (round.during_us.end, round.is_repeated) = (*seen_us, true);
+            }
             Event::Recalibrated { round, .. } => rounds.entry(*round).or_default().is_repeated = true,
             _ => {}
         }

@@ -100,6 +100,7 @@ fn judge_study(folder: &RunFolder, outcome: &Outcome, costs: &mut Costs) -> anyh
         by_study: Vec::new(),
         saved_versions: timeline.saved.len() as u64,
         aborted_rounds: timeline.aborted_rounds(),
+        measuring_rounds: timeline.measuring_rounds(),
         repeated_rounds: figures::repeats(&timeline, None),
         clipped_versions: timeline.saved.iter().filter(|saved| saved.clipped_sites > 0).count(),
         trainings_repeated,

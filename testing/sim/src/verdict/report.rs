@@ -19,6 +19,7 @@ pub struct Report {
     pub notes: Vec<String>,
     pub saved_versions: u64,
     pub aborted_rounds: usize,
+    pub measuring_rounds: usize,
     /// The aborted rounds that were repeated for their encoding, by cause.
     pub repeated_rounds: BTreeMap<String, usize>,
     /// Saved versions in which a site was clipped as an outlier.

@@ -25,6 +25,7 @@ pub fn in_one(mut reports: Vec<Report>) -> Report {
         all.notes.extend(new_notes);
         all.saved_versions += report.saved_versions;
         all.aborted_rounds += report.aborted_rounds;
+        all.measuring_rounds += report.measuring_rounds;
         for (cause, rounds) in report.repeated_rounds {
             *all.repeated_rounds.entry(cause).or_default() += rounds;
         }

@@ -63,6 +63,10 @@ impl<'a> Timeline<'a> {
         timeline
     }
 
+    pub fn measuring_rounds(&self) -> usize {
+        self.lines.iter().filter(|(_, line)| matches!(line.event, Event::Measured { .. })).count()
+    }
+
     pub fn aborted_rounds(&self) -> usize {
         self.lines.iter().filter(|(_, line)| matches!(line.event, Event::Aborted { .. })).count()
     }

@@ -12,7 +12,7 @@ use crate::record::{Entry, Fact, Request};
 /// The trainings that were thrown away with an aborted round, finished or not.
 pub fn trainings_lost<'a>(trainings: &'a Trainings, timeline: &Timeline) -> Vec<&'a Training<'a>> {
     let aborted = |(_, line): &(u64, Line)| match line.event {
-        Event::Aborted { round, .. } => Some(round),
+        Event::Measured { round } | Event::Aborted { round, .. } => Some(round),
         _ => None,
     };
     let aborted: BTreeSet<_> = timeline.lines.iter().filter_map(aborted).collect();

@@ -37,14 +37,13 @@ pub fn pass_text_and_read(scenario: &str, file: &str) -> (Value, Vec<Value>) {
     pass_and_read(path.path().to_str().unwrap(), file)
 }
 
-/// The aborted rounds, without those that were planned to send only samples. One of those may come at first, and one after each
-/// new bound.
+/// The aborted rounds. It also checks that a round sent only samples at most at first, and after each new bound.
 pub fn rounds_lost(report: &Value) -> u64 {
     let repeats = |cause: &str| report["repeated_rounds"][cause].as_u64().unwrap_or(0);
     let new_bounds: u64 =
         ["no_median", "updates_grew", "bounds_fixed", "no_bound", "outlier"].map(repeats).iter().sum();
-    assert!(repeats("no_levels") <= 1 + new_bounds, "the levels were measured again: {report:#}");
-    report["aborted_rounds"].as_u64().unwrap() - repeats("no_levels")
+    assert!(report["measuring_rounds"].as_u64().unwrap() <= 1 + new_bounds, "the levels were measured again: {report:#}");
+    report["aborted_rounds"].as_u64().unwrap()
 }
 
 /// One at a time, since each is dozens of processes.

@@ -85,10 +85,6 @@ impl Calibration {
     }
 
     pub fn note_repeated(&mut self, round: u64, cause: RepeatCause) {
-        // An attempt that only measures is the usual way to begin, and nothing has gone wrong in it.
-        if cause == RepeatCause::NoLevels {
-            return;
-        }
         self.status.repeated_rounds += 1;
         self.status.last_repeat = Some(RepeatedRound { round, cause });
     }

@@ -179,6 +179,13 @@ impl Study {
             {
                 Outcome::NoOp
             }
+            Decision::Repeat { cause: RepeatCause::NoLevels, next, .. } => {
+                let (began, line) = (round.began(), Event::Measured { round: number });
+                self.calibration.go_on_with(next);
+                let outcome = self.end_unsaved(number, AbortReason::Recalibrate, line, None, shared);
+                self.rounds.note_measured(began);
+                outcome
+            }
             Decision::Repeat { cause, next, .. } => {
                 shared.audit.record(Event::Recalibrated { round: number, cause });
                 self.calibration.note_repeated(number, cause);
@@ -186,11 +193,7 @@ impl Study {
                 if cause == RepeatCause::BoundsFixed {
                     self.rounds.note_held_by_bound();
                 }
-                let outcome = self.abort_with(number, AbortReason::Recalibrate, None, shared);
-                if cause == RepeatCause::NoLevels {
-                    self.rounds.note_measured();
-                }
-                outcome
+                self.abort_with(number, AbortReason::Recalibrate, None, shared)
             }
             Decision::Investigate(inquiry) => {
                 self.abort_with(number, AbortReason::Garbage, Some(inquiry), shared)
@@ -364,12 +367,24 @@ impl Study {
         inquiry: Option<Inquiry>,
         shared: &mut Shared,
     ) -> Outcome {
+        self.end_unsaved(round, reason, Event::Aborted { round, reason }, inquiry, shared)
+    }
+
+    /// Ends the round without a version, and records `line` for that.
+    fn end_unsaved(
+        &mut self,
+        round: u64,
+        reason: AbortReason,
+        line: Event,
+        inquiry: Option<Inquiry>,
+        shared: &mut Shared,
+    ) -> Outcome {
         let Some(ended) = self.rounds.abort(round, reason, shared) else { return Outcome::NoOp };
         if ended.accepted() > 0 && !ended.invitation().is_scoring {
             self.opened_sums.note_trained_on();
         }
         self.note_idle_sites(&ended, Some(reason));
-        shared.audit.record(Event::Aborted { round, reason });
+        shared.audit.record(line);
         if reason == AbortReason::RejectedByValidation
             && let Some(sites) = ended.unmaskable_sites()
         {

@@ -294,6 +294,7 @@ impl Authors {
             | Event::Confirmed { .. }
             | Event::Opened { .. }
             | Event::Saved { .. }
+            | Event::Measured { .. }
             | Event::Recalibrated { .. }
             | Event::VersionsLost { .. }
             | Event::InquestOpened { .. }

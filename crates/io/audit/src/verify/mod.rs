@@ -199,7 +199,7 @@ fn for_each_line(
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { checkpoint: Checkpoint { size, root }, until, epoch, withheld, tally, .. } = self;
-        let Tally { saved, aborted, accepted, counted, in_aborted_rounds, voided, pending, refused, newest } =
+        let Tally { saved, aborted, accepted, counted, in_aborted_rounds, voided, pending, refused, newest, .. } =
             tally;
         writeln!(f, "lines     {}, until {until}", size + 1)?;
         if *withheld > 0 {
@@ -211,6 +211,9 @@ impl fmt::Display for Report {
         writeln!(f, "root      {root} over the first {size}")?;
         writeln!(f, "signed    by the cluster key of key epoch {epoch}")?;
         writeln!(f, "rounds    {saved} saved, {aborted} aborted")?;
+        if tally.measured > 0 {
+            writeln!(f, "measured  in {} more, which sent only samples", tally.measured)?;
+        }
         for (study, (version, hash)) in newest {
             writeln!(f, "newest    version {version} of {study}, {hash}")?;
         }

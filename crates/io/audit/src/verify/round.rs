@@ -131,6 +131,11 @@ impl Round {
         self.check_counted(sites)
     }
 
+    /// The samples are under the same masks as the updates, so the line that records the opening must be there.
+    pub fn measure(&self) -> Result<(), Flaw> {
+        self.require(Phase::Opened)
+    }
+
     /// Checks the reason for an abort. Some reasons can be known only from what was opened, so the line that records
     /// the opening must be there.
     #[deny(clippy::wildcard_enum_match_arm)]

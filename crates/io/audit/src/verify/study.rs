@@ -26,7 +26,10 @@ use super::training::Training;
 pub struct Tally {
     pub saved: u64,
     pub aborted: u64,
+    /// The rounds that only measured the large tensors' steps.
+    pub measured: u64,
     pub accepted: u64,
+    /// Accepted in a round that was saved, or that scored or measured.
     pub counted: u64,
     pub in_aborted_rounds: u64,
     pub voided: u64,
@@ -267,6 +270,11 @@ impl Study {
             Event::PatienceRanOut { version } => {
                 self.between_rounds(version)?;
                 ensure(self.patience.has_run_out(&self.charter), Flaw::WrongPatience)?;
+            }
+            Event::Measured { round } => {
+                self.round(round)?.measure()?;
+                tally.measured += 1;
+                tally.counted += self.close_round();
             }
             Event::Recalibrated { round, .. } => self.round(round)?.abort(AbortReason::Recalibrate)?,
             Event::Aborted { round, reason } => {
@@ -541,6 +549,6 @@ impl From<old::Tally> for Tally {
             refused,
             newest,
         } = old;
-        Self { saved, aborted, accepted, counted, in_aborted_rounds, voided, pending, refused, newest }
+        Self { saved, aborted, measured: 0, accepted, counted, in_aborted_rounds, voided, pending, refused, newest }
     }
 }

@@ -147,3 +147,19 @@ fn a_step_that_is_repeated_under_another_norm_is_rejected() {
         assert_eq!(story.flaw(), flaw);
     }
 }
+
+#[test]
+fn a_round_that_only_measures_is_no_abort_and_must_show_that_its_sum_was_opened() {
+    let story = |shows_opening: bool| {
+        let mut story = Story::new();
+        *story.event("3 save") = Event::Measured { round: 3 };
+        story.events.truncate(story.position("3 save") + 1);
+        if !shows_opening {
+            story.events.retain(|(name, _)| name != "3 open");
+        }
+        story.events.push(("end".into(), Step::Sign));
+        story
+    };
+    assert_eq!(story(true).flaw(), None);
+    assert!(story(false).flaw().is_some());
+}

@@ -30,7 +30,7 @@ pub struct FurtherStudy {
     pub saved: Arc<AtomicU64>,
     /// The newest round that the audit log has shown, and how many came before it for the same version.
     round: u64,
-    aborted_in_a_row: u64,
+    unsaved_in_a_row: u64,
     /// The round under way. Each cue is a site that drops out.
     playing: Option<(Cast, Attempt<usize>)>,
     /// The sites that are silent until that round ends.
@@ -43,8 +43,8 @@ const BETWEEN_LOOKS: Duration = Duration::from_millis(200);
 
 impl FurtherStudy {
     pub fn new(stage: Arc<Stage>, agents: Agents, hurry: watch::Sender<()>) -> Self {
-        let (saved, round, aborted_in_a_row, playing, dropped, waiting) = Default::default();
-        Self { stage, agents, hurry, saved, round, aborted_in_a_row, playing, dropped, waiting }
+        let (saved, round, unsaved_in_a_row, playing, dropped, waiting) = Default::default();
+        Self { stage, agents, hurry, saved, round, unsaved_in_a_row, playing, dropped, waiting }
     }
 
     /// Starts the study once its sites are online, and returns when it has finished.
@@ -100,9 +100,10 @@ impl FurtherStudy {
                 self.saved.store(version, Relaxed);
                 self.end(0);
             }
+            Event::Measured { .. } => self.end(self.unsaved_in_a_row + 1),
             Event::Aborted { round, reason } => {
                 tracing::info!("round {round} of {} aborted: {reason:?}", self.stage.name());
-                self.end(self.aborted_in_a_row + 1);
+                self.end(self.unsaved_in_a_row + 1);
             }
             _ => {}
         }
@@ -110,7 +111,7 @@ impl FurtherStudy {
 
     fn begin(&mut self, round: u64, version: u64, invited: &[usize]) {
         let world = &self.stage.world;
-        let cast = Cast::new(world, version, self.aborted_in_a_row, invited);
+        let cast = Cast::new(world, version, self.unsaved_in_a_row, invited);
         let mut attempt = Attempt::new(invited.len(), world.scenario.study.quorum);
         cast.dropouts.iter().for_each(|(&site, &moment)| attempt.cue(moment, Some(site), site));
         self.stage.recorder.note(Fact::attempt(world, &cast, round));
@@ -118,8 +119,8 @@ impl FurtherStudy {
         mem::take(&mut self.waiting).into_iter().for_each(|ask| self.answer(ask));
     }
 
-    fn end(&mut self, aborted_in_a_row: u64) {
-        (self.playing, self.aborted_in_a_row) = (None, aborted_in_a_row);
+    fn end(&mut self, unsaved_in_a_row: u64) {
+        (self.playing, self.unsaved_in_a_row) = (None, unsaved_in_a_row);
         mem::take(&mut self.dropped).into_iter().for_each(|site| recover(&self.stage, &self.agents, site));
     }
 

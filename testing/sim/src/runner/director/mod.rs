@@ -48,7 +48,7 @@ pub struct Director {
     pub strikes: Strikes,
     /// The newest round that the audit log has shown, and how many came before it for the same version.
     round: u64,
-    aborted_in_a_row: u64,
+    unsaved_in_a_row: u64,
     playing: Option<Playing>,
     /// Sites that wait for their round to show in the audit log, or for a cue's moment.
     waiting: Vec<(Instant, Ask)>,
@@ -79,7 +79,7 @@ impl Director {
             saved: 0,
             strikes: Strikes::new(stage.clone()),
             round: 0,
-            aborted_in_a_row: 0,
+            unsaved_in_a_row: 0,
             playing: None,
             waiting: Vec::new(),
             hold: Hold::before(&stage.world.scenario, 1).map(|hold| (Instant::now(), hold)),
@@ -139,14 +139,19 @@ impl Director {
                 if Footprints::is_due(version, self.stage.world.scenario.study.rounds) {
                     self.footprints.take(version, self.cluster.holders().await, self.sites.holders());
                 }
-                (self.saved, self.aborted_in_a_row) = (version, 0);
+                (self.saved, self.unsaved_in_a_row) = (version, 0);
                 self.hold =
                     Hold::before(&self.stage.world.scenario, version + 1).map(|hold| (Instant::now(), hold));
+            }
+            Event::Measured { round } => {
+                tracing::info!("round {round} measured the steps");
+                self.end().await?;
+                self.unsaved_in_a_row += 1;
             }
             Event::Aborted { round, reason } => {
                 tracing::info!("round {round} aborted: {reason:?}");
                 self.end().await?;
-                self.aborted_in_a_row += 1;
+                self.unsaved_in_a_row += 1;
             }
             Event::StudyFinished { .. } => self.finished = true,
             _ => return Ok(()),
@@ -155,7 +160,7 @@ impl Director {
     }
 
     async fn begin(&mut self, round: u64, version: u64, invited: &[usize]) -> anyhow::Result<()> {
-        let (world, attempt) = (&self.stage.world, self.aborted_in_a_row);
+        let (world, attempt) = (&self.stage.world, self.unsaved_in_a_row);
         let mut cast = Cast::new(world, version, attempt, invited);
         self.script.change_values(world, &mut cast, round, &self.stage.recorder);
         let cues = self.script.write(world, &mut cast);

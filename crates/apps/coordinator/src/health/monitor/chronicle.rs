@@ -72,6 +72,7 @@ fn tell(Line { seq, at, study: name, event, .. }: Line, began: &mut BTreeMap<Nam
             tallies.note_saved(study, seconds, sites.len(), clipped_sites);
             info!(seq, study, round, version, sites = sites.len(), clipped_sites, zeroed_variances, seconds, %hash, "saved a version");
         }
+        Event::Measured { round } => info!(seq, study, round, seconds, "measured the large tensors' steps"),
         Event::Recalibrated { round, cause } => {
             tallies.repeats.add(study, &cause, 1);
             info!(seq, study, round, cause = name_of(&cause), "repeating a round, because {cause}");

@@ -63,6 +63,8 @@ pub enum Outcome {
     AcceptedBeforeRestore,
     Voided,
     Aborted,
+    /// The site sent only samples of its large tensors, whose sum was opened.
+    Measured,
     Counted {
         version: u64,
     },
@@ -120,7 +122,7 @@ impl Study {
             RetiredEvent::RetryAllowed { sites } if sites.contains(me) => {
                 "the root allowed a repeated round that may expose this site's update"
             }
-            RetiredEvent::AbortedByRetryRule { round } => return self.note_abort(*round),
+            RetiredEvent::AbortedByRetryRule { round } => return self.note_unsaved(*round, Outcome::Aborted),
             RetiredEvent::Convicted { site, .. } if site == me => CONVICTED,
             _ => return,
         };
@@ -148,14 +150,15 @@ impl Study {
             Event::Scored { round, version, sites, .. } if sites.contains(me) => {
                 self.round(*round, *at).outcome = Outcome::Scored { version: *version };
             }
-            Event::Aborted { round, .. } => self.note_abort(*round),
+            Event::Aborted { round, .. } => self.note_unsaved(*round, Outcome::Aborted),
+            Event::Measured { round } => self.note_unsaved(*round, Outcome::Measured),
             _ => {}
         }
     }
 
-    fn note_abort(&mut self, round: u64) {
+    fn note_unsaved(&mut self, round: u64, outcome: Outcome) {
         if let Some(round) = self.rounds.get_mut(&round).filter(|round| round.outcome == Outcome::Accepted) {
-            round.outcome = Outcome::Aborted;
+            round.outcome = outcome;
         }
     }
 

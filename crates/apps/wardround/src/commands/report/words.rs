@@ -91,6 +91,7 @@ fn in_words(outcome: Outcome) -> String {
         }
         Outcome::Voided => "accepted, and then dropped by the coordinator".into(),
         Outcome::Aborted => "accepted in a round that was aborted".into(),
+        Outcome::Measured => "counted in a round that only measured the large tensors' steps".into(),
         Outcome::Scored { .. } => "counted in the score of the last version".into(),
         Outcome::Counted { .. } => "counted in a saved version".into(),
     }

@@ -173,6 +173,7 @@ impl Rounds {
         let ended = self.open.take()?;
         let (lasted, earlier) = (shared.audit.at.since(ended.began), self.earlier_attempts_lasted());
         self.attempts.note_abort(&ended, reason, lasted);
+        self.times.measured_from = None;
         let lost = if self.attempts.training.is_some() { Duration::ZERO } else { earlier + lasted };
         Some(self.end(ended, &[], lost, shared))
     }
@@ -205,8 +206,9 @@ impl Rounds {
         self.attempts.begin_next_version();
     }
 
-    /// The round that was just aborted had only samples. It has not failed, so it calls for no pause and no alert.
-    pub fn note_measured(&mut self) {
+    /// The round that has just ended had only samples. It has not failed, so it calls for no pause and no alert.
+    pub fn note_measured(&mut self, began: Time) {
+        self.times.measured_from = Some(began);
         self.attempts.aborts = self.attempts.aborts.saturating_sub(1);
     }
 

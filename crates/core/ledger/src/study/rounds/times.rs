@@ -23,6 +23,8 @@ pub(crate) struct Times {
     since: Option<Time>,
     /// When the round under way was sealed.
     sealed_at: Option<Time>,
+    /// When the last round began, if it only measured. The sites trained in it, so its time is part of the next one's.
+    pub(super) measured_from: Option<Time>,
 }
 
 impl Times {
@@ -56,6 +58,7 @@ impl Times {
             [_, 0] => [length; 2],
             [_, last] => [last, length],
         };
+        let began = self.measured_from.take().filter(|&at| at >= since).unwrap_or(began);
         // The time of a round on which no site has reported cannot be split.
         let Some(slowest) = slowest else { return };
         let between = |from: Time, to: Time| to.since(from).as_millis() as u64;
