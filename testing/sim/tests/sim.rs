@@ -228,8 +228,7 @@ fn each_tensor_stays_accurate_through_jumps_of_scale_and_bad_trainers() {
 #[test]
 fn a_round_that_is_repeated_for_its_reports_opens_no_update_though_nodes_fail_in_the_first_pass() {
     let (report, audit) = pass_with_audit("two_passes.toml");
-    let aborted =
-        Vec::from_iter(audit.iter().filter(|it| it["kind"] == "recalibrated"));
+    let aborted = Vec::from_iter(audit.iter().filter(|it| it["kind"] == "recalibrated"));
     assert_eq!((rounds_lost(&report), aborted.len()), (1, 1));
     let has =
         |kind: &str| audit.iter().any(|line| line["kind"] == kind && line["round"] == aborted[0]["round"]);

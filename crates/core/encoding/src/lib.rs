@@ -46,5 +46,5 @@ pub use noised::NoisedEncoding;
 pub use opening::{Accepted, Decoded, Exposure, IdleRows, Opening, Repeat, Review};
 pub use placement::{bytes_of, width_of, words_of};
 pub use scan::Trained;
-pub use turning::{Cut, Floats, Piece};
+pub use turning::{Cut, Floats, Piece, plan_for_cohort};
 pub use upload::{Clipped, Contribution, Measured, Prepared, SAMPLE_WIDTH, Surveyed, Upload};

@@ -6,6 +6,7 @@ use crate::classes::Class;
 use crate::clipping::Clipping;
 use crate::plan::{Levels, Plan, Words};
 use crate::size::{Size, power_of_two};
+use crate::turnout::Turnout;
 
 /// After so many misfits in one version, the words are wide.
 const MOST_MISFITS: u8 = 3;
@@ -26,10 +27,17 @@ const FORGIVEN_AFTER: u8 = 16;
 /// the need returns, so a hostile site can buy ever fewer repeats.
 const DIGIT_VERSIONS: u8 = 8;
 
+/// A second misfit shows that the sites' updates differ by more than their weights explain. The last narrow attempt then
+/// has this many more bits of room at each end, which is far cheaper than wide words.
+const LAST_ROOM: u8 = 4;
+
+/// For so many versions from then on the room is two bits, and for as many again it is one.
+const WARY_VERSIONS: u8 = 4;
+
 /// All that a study has learned about its updates. The default has learned nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Forecast {
-    /// The plan of the next round.
+    /// The plan of the next round, before it is fitted to the cohort.
     pub plan: Plan,
     pub planner: Planner,
     pub outliers: Outliers,
@@ -52,6 +60,11 @@ pub struct Outliers {
 pub struct Planner {
     /// The levels of the last saved mean. An idle tensor has those of the last that moved it.
     pub levels: Option<Levels>,
+    /// Who was counted in that mean.
+    pub saved_turnout: Turnout,
+    /// Who was counted in the sum that gave the plan its levels.
+    pub turnout: Turnout,
+    wary_versions_left: u8,
     /// The part of the extra bits that the optimizer needs.
     pub optimizer_bits: u8,
     /// A bit for each of the last eight versions, which is set if the forecast missed it or would have.
@@ -71,6 +84,11 @@ impl Planner {
     /// Whether a large tensor may still get more digits in this version.
     pub fn may_deepen(&self) -> bool {
         self.misfits < MOST_MISFITS
+    }
+
+    /// The bits of room at each end for sites whose updates are unlike the others', if other sites may be counted.
+    pub fn room_for_unlike_sites(&self) -> u8 {
+        if self.misfits > 1 { LAST_ROOM } else { self.wary_versions_left.div_ceil(WARY_VERSIONS) }
     }
 
     /// Whether more digits have been needed lately.
@@ -93,6 +111,12 @@ impl Forecast {
         Self { plan: Plan { clipping, ..Plan::default() }, outliers, ..Self::default() }
     }
 
+    /// This forecast in a round that has the `plan`. It keeps its own levels, so that they are never fitted to a cohort twice.
+    pub fn under(&self, plan: &Plan) -> Self {
+        let words = if plan.words == Words::Wide { Words::Wide } else { self.plan.words.clone() };
+        Self { plan: Plan { words, ..plan.clone() }, ..self.clone() }
+    }
+
     /// Notes that the size reports called for another clipping bound. The samples stayed masked, and the levels will change.
     pub fn note_new_bound(&mut self) {
         self.go_on_with(Words::Samples);
@@ -106,9 +130,12 @@ impl Forecast {
     /// Notes that the plan did not suit a sum, which has `shown` these levels.
     pub fn note_misfit(&mut self, shown: Levels) {
         self.planner.misfits = self.planner.misfits.saturating_add(1);
+        if self.planner.misfits > 1 {
+            self.planner.wary_versions_left = 2 * WARY_VERSIONS;
+        }
         self.go_on_with(match self.planner.misfits {
             1 => Words::Shown(shown),
-            // Other sites may be counted each time, and one more bit is far cheaper than wide words.
+            // One more bit is far cheaper than wide words.
             ..MOST_MISFITS => Words::Forecast(shown),
             _ => Words::Wide,
         });
@@ -149,7 +176,8 @@ impl Forecast {
             _ => Words::Samples,
         };
         self.plan.digits = digits;
-        (planner.levels, planner.misfits) = (Some(levels), 0);
+        (planner.levels, planner.saved_turnout, planner.misfits) = (Some(levels), planner.turnout, 0);
+        planner.wary_versions_left = planner.wary_versions_left.saturating_sub(1);
         planner.digit_versions_left = planner.digit_versions_left.saturating_sub(1);
     }
 

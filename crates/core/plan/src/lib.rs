@@ -10,6 +10,7 @@ mod plan;
 mod size;
 mod tensors;
 mod terms;
+mod turnout;
 mod weights;
 
 pub use clipping::{Clipping, Median};
@@ -21,4 +22,5 @@ pub use terms::{
     BallotPart, ClipNorm, DEFAULT_OUTLIER_FACTOR, DEFAULT_PRECISION, Extent, Format, LEAST_TAU,
     LIMIT_TOLERANCE, NamedSum, NoiseScale, OUTLIER_FACTORS, OptimizerKind, PRECISIONS, SMALL_MODEL, Terms,
 };
+pub use turnout::{Turnout, norm_of_weights};
 pub use weights::{LOPSIDED_RATIO, MAX_SITES, Weights, is_lopsided};

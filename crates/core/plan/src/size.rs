@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 pub const LIFT: f64 = power_of_two(512);
 
 /// A lifted size, to within 3%: the exponent and the first five bits of its float64. Replicated state holds no floats.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Size(pub u16);
 
 /// The lifted L2 norm and largest magnitude of a piece of one tensor's mean. Nodes that each hold some rows of a sum

@@ -42,7 +42,10 @@ pub fn rounds_lost(report: &Value) -> u64 {
     let repeats = |cause: &str| report["repeated_rounds"][cause].as_u64().unwrap_or(0);
     let new_bounds: u64 =
         ["no_median", "updates_grew", "bounds_fixed", "no_bound", "outlier"].map(repeats).iter().sum();
-    assert!(report["measuring_rounds"].as_u64().unwrap() <= 1 + new_bounds, "the levels were measured again: {report:#}");
+    assert!(
+        report["measuring_rounds"].as_u64().unwrap() <= 1 + new_bounds,
+        "the levels were measured again: {report:#}"
+    );
     report["aborted_rounds"].as_u64().unwrap()
 }
 

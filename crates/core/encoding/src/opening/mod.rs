@@ -8,7 +8,7 @@ mod verdict;
 
 pub use decode::{Decoded, IdleRows};
 pub use verdict::Accepted;
-use wardround_plan::{Forecast, RepeatCause, Weights, is_lopsided};
+use wardround_plan::{Forecast, RepeatCause, Turnout, Weights, Words, is_lopsided};
 use wardround_proofs::Layout;
 
 use crate::encoding::Encoding;
@@ -48,6 +48,7 @@ pub struct Opening<'a> {
     forecast: Forecast,
     histogram: Histogram,
     counted: Weights,
+    turnout: Turnout,
 }
 
 impl Encoding {
@@ -75,7 +76,8 @@ impl Encoding {
         colluders: u32,
         resting: usize,
     ) -> Review<'_> {
-        assert_eq!(forecast.plan.words, self.plan.words, "the forecast is not that of this round");
+        let is_wide = [&forecast.plan, &self.plan].map(|plan| plan.words == Words::Wide);
+        assert_eq!(is_wide[0], is_wide[1], "the forecast is not that of this round");
         let tolerated = self.terms.clip_norm.outliers(colluders);
         let Some(histogram) = Histogram::read(reports, weights.len(), tolerated) else {
             return Review::Malformed;
@@ -83,7 +85,8 @@ impl Encoding {
         let counted = Weights::of(weights.iter().copied());
         let trainers = Vec::from_iter(weights.iter().copied().filter(|&weight| weight > 0));
         let histogram = histogram.without_smallest(weights.len() - trainers.len());
-        let mut opening = Opening { encoding: self, forecast: forecast.clone(), histogram, counted };
+        let turnout = forecast.planner.turnout.then(weights, self.cohort);
+        let mut opening = Opening { encoding: self, forecast: forecast.clone(), histogram, counted, turnout };
         if let Some(repeat) = opening.repeat_for_clipping() {
             Review::Repeat(repeat)
         } else if let Some(exposure) = self.exposure(&trainers, opening.histogram.movers() as usize, resting)

@@ -12,6 +12,7 @@ use super::verdict::{Finding, Need, digits_for};
 use crate::budget;
 use crate::grid::{Grid, Grids};
 use crate::role::Role;
+use crate::turning::{Outlook, bits_for};
 
 /// Half a word must hold this many sampled levels.
 const LEAST_RANGE: f64 = 6.5;
@@ -21,9 +22,6 @@ const SAMPLING_ERROR: f64 = 1.2;
 
 /// Clearing idle rows adds at most this factor to the bound on the error.
 const CLEARING: f64 = 1.02;
-
-/// The usual width has room for an error that counts this many times as much. More takes extra bits.
-const SPARE: f64 = 1.15;
 
 /// A tensor gets further digits before it needs them if its step may fall by less than this.
 const HEADROOM: f64 = 4.0;
@@ -65,10 +63,12 @@ impl Opening<'_> {
         grids.iter().zip(sampled).all(has_room) && cut.tensors().all(is_fine_enough)
     }
 
-    /// Whether the last version's levels would have missed a sum with these.
+    /// Whether the last version's levels would have missed a sum with these, by more than its sites' weights explain.
     pub(super) fn misses_forecast(&self, sampled: &[f64]) -> bool {
-        let (encoding, levels) = (self.encoding, self.forecast.planner.levels.clone());
-        levels.filter(|_| !sampled.is_empty()).is_some_and(|levels| {
+        let (encoding, planner) = (self.encoding, &self.forecast.planner);
+        planner.levels.as_ref().filter(|_| !sampled.is_empty()).is_some_and(|levels| {
+            let outlook = Outlook::of_sum(encoding.cohort, self.turnout, planner.saved_turnout);
+            let levels = outlook.fit(&encoding.terms, &self.forecast, levels, planner.saved_turnout);
             let plan = Plan { words: Words::Forecast(levels), ..encoding.plan.clone() };
             let grids = Grids::new(&encoding.terms, &encoding.cut, &plan, encoding.cohort, encoding.bound);
             !self.fits(grids.pieces(), sampled)
@@ -132,15 +132,11 @@ impl Opening<'_> {
         digits_for(error, budget::floor(&self.encoding.terms.tensors[tensor], base, tensor) / HEADROOM)
     }
 
-    /// If only a part of the cohort is counted, the sum is smaller than the mean, and the next one is likely to be so too.
     pub(super) fn shown(&self, levels: &[f64], optimizer_bits: u8) -> Levels {
-        let sites = f64::from(self.counted.sites) / f64::from(self.encoding.cohort.sites);
         Levels {
             pieces: levels.iter().map(|level| Size::at_least(level * LIFT)).collect(),
             // An optimizer with a state usually needs one, which the bits for its state cover.
-            extra_bits: optimizer_bits
-                .saturating_sub(1)
-                .saturating_add(bits_for(sites.sqrt() / self.share())),
+            extra_bits: optimizer_bits.saturating_sub(1),
         }
     }
 
@@ -156,9 +152,4 @@ impl Opening<'_> {
 
 fn is_finest(grids: &[Grid]) -> bool {
     grids.iter().all(|grid| grid.weight == 1)
-}
-
-/// The extra bits for an error that counts this many times as much.
-fn bits_for(factor: f64) -> u8 {
-    (0..32).find(|&bits| factor <= SPARE * power_of_two(bits.into())).unwrap_or(32)
 }

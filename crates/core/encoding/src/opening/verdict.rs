@@ -118,6 +118,7 @@ impl Opening<'_> {
         {
             shown.pieces[own.clone()].copy_from_slice(&before[own]);
         }
+        next.planner.turnout = self.turnout;
         next.note_saving(
             shown,
             self.next_digits(&findings),
@@ -219,6 +220,7 @@ impl Opening<'_> {
 
     /// The repeat after a sum with these `levels`. Once the words are wide, no tensor without pieces can cause another.
     fn misfit(&self, mut next: Forecast, levels: &[f64]) -> Repeat {
+        next.planner.turnout = self.turnout;
         next.note_misfit(self.shown(levels, next.planner.optimizer_bits));
         if !next.planner.may_deepen() {
             let tensors = &self.encoding.grids.arrays[..self.encoding.terms.tensors.len()];

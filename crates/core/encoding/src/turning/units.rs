@@ -13,6 +13,9 @@ const RANGE: f64 = 8.0;
 /// A forecast plans for levels that are this many times the last ones.
 const ROOM: f64 = 1.75;
 
+/// The usual width has room for an error that counts this many times as much. More takes extra bits.
+const SPARE: f64 = 1.15;
+
 /// A forecast plans each piece for at least one such share of its tensor's squares, or for those of a longest piece.
 const STRETCHES: usize = 32;
 
@@ -35,8 +38,7 @@ pub(crate) struct Wishes {
 impl Wishes {
     /// `bound` is the norm to which the whole updates of so many `sites` are clipped.
     pub fn new(terms: &Terms, cut: &Cut, plan: &Plan, sites: u32, bound: f64) -> Self {
-        let for_precision = 2.0 * RANGE * f64::from(sites).sqrt() * (1.0 + 1.0 / budget::in_mean(terms));
-        let least_bits = (for_precision.ceil() as u64).next_power_of_two().ilog2() as u8
+        let least_bits = (for_precision(terms, sites).ceil() as u64).next_power_of_two().ilog2() as u8
             + if terms.optimizer == OptimizerKind::Plain { 0 } else { STATE_BITS };
         let (levels, more_bits) = match &plan.words {
             Words::Samples | Words::Wide => (vec![0.0; cut.pieces().len()], 0),
@@ -52,6 +54,22 @@ impl Wishes {
         let units = cut.pieces().iter().zip(levels).map(unit).collect();
         Self { width: Width::new(bits).expect("it is from 1 to 64"), units }
     }
+}
+
+/// How many different words the precision calls for.
+fn for_precision(terms: &Terms, sites: u32) -> f64 {
+    2.0 * RANGE * f64::from(sites).sqrt() * (1.0 + 1.0 / budget::in_mean(terms))
+}
+
+/// By how many times the units are finer than they need to be, because a width is a whole number.
+pub(super) fn spare_fineness(terms: &Terms, sites: u32) -> f64 {
+    let needed = for_precision(terms, sites);
+    (needed.ceil() as u64).next_power_of_two() as f64 / needed
+}
+
+/// The extra bits for an error that counts this many times as much.
+pub(crate) fn bits_for(factor: f64) -> u8 {
+    (0..32).find(|&bits| factor <= SPARE * power_of_two(bits.into())).unwrap_or(32)
 }
 
 fn levels_of(cut: &Cut, levels: &Levels) -> Vec<f64> {

@@ -5,7 +5,7 @@ use rand::rngs::StdRng;
 use rand_distr::{Distribution, StandardNormal};
 use wardround_encoding::{
     Clipped, Contribution, Encoding, Repeat, Review, SAMPLE_WIDTH, Trained, Upload, bytes_of, compact,
-    width_of,
+    plan_for_cohort, width_of,
 };
 use wardround_plan::{Forecast, Format, Levels, RepeatCause, SMALL_MODEL, Tensors, Terms, Weights};
 use wardround_proofs::{Limits, Rows};
@@ -128,7 +128,8 @@ impl Alliance {
     }
 
     pub fn encoding(&self) -> Encoding {
-        Encoding::new(&self.terms, &self.forecast.plan, Weights::of(self.weights.iter().copied())).unwrap()
+        let plan = plan_for_cohort(&self.terms, &self.forecast, &self.weights);
+        Encoding::new(&self.terms, &plan, Weights::of(self.weights.iter().copied())).unwrap()
     }
 
     /// Trainers whose values are partly shared and partly their own, and have this size in each tensor.
@@ -204,7 +205,7 @@ impl Alliance {
         assert!(self.repeats.len() <= most_repeats, "{:?}", self.repeats);
     }
 
-    fn play(
+    pub fn play(
         &mut self,
         attempt: u64,
         trainers: &dyn Fn(Task) -> Update,

@@ -1,5 +1,6 @@
 //! Studies played with real integers. Except in `proven`, masks are left out, and the true integers stand in for commitments.
 
+mod absences;
 mod accuracy;
 mod alliance;
 mod clipping;

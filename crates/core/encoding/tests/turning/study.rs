@@ -92,11 +92,11 @@ impl Study {
         sensitivities: &dyn Fn(&dyn Mean, usize) -> Vec<f64>,
     ) -> Version {
         let (counted, mut attempts, mut bits) = (training.weights(), Vec::new(), 0);
-        let cohort =
-            Weights::of(training.sites.iter().map(|it| it.weight).chain(self.absent.iter().copied()));
+        let cohort = Vec::from_iter(training.sites.iter().map(|it| it.weight).chain(self.absent.clone()));
         for _ in 0..self.most_attempts {
             self.forecast.plan.rotation = training.rotation;
-            let encoding = Encoding::new(&self.terms, &self.forecast.plan, cohort).unwrap();
+            let plan = wardround_encoding::plan_for_cohort(&self.terms, &self.forecast, &cohort);
+            let encoding = Encoding::new(&self.terms, &plan, Weights::of(cohort.clone())).unwrap();
             let width = (!encoding.only_measures()).then(|| encoding.layout().row(0).word_bits.into());
             bits += 8 * bytes_of(encoding.layout()) + 64 * encoding.samples() as u64;
             let mut samples = training.samples(&encoding);

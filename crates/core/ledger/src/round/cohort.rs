@@ -64,7 +64,12 @@ impl Round {
 
     /// Whether one site would outweigh the rest of the cohort that would be formed now.
     pub(crate) fn has_lopsided_dealers(&self) -> bool {
-        self.needs_lower_cap(self.staying_dealers().map(|member| member.dealing.body.weight))
+        self.needs_lower_cap(self.dealers_weights())
+    }
+
+    /// The weights of the cohort that would be formed now.
+    pub(crate) fn dealers_weights(&self) -> impl Iterator<Item = u32> {
+        self.staying_dealers().map(|member| member.dealing.body.weight)
     }
 
     pub(crate) fn needs_lower_cap(&self, weights: impl Iterator<Item = u32>) -> bool {

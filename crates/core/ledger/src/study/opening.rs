@@ -1,5 +1,7 @@
 //! How a round's cohort is told to clip, and the step at which its sum counts as opened.
 
+use wardround_encoding::plan_for_cohort;
+use wardround_model::Layout;
 use wardround_plan::{Clipping, Forecast, Words};
 use wardround_protocol::{AbortReason, Event};
 
@@ -11,7 +13,10 @@ use crate::round::CohortTerms;
 
 impl Study {
     pub(super) fn form_cohort(&mut self, shared: &mut Shared) -> Outcome {
-        let mut plan = self.forecast().plan.clone();
+        let Some(round) = self.round() else { return Outcome::NoOp };
+        // The room in the words does not depend on the model's tensors.
+        let terms = self.charter.body.terms(&Layout::default());
+        let mut plan = plan_for_cohort(&terms, self.forecast(), &Vec::from_iter(round.dealers_weights()));
         if !self.is_scoring() {
             plan.clipping = self.opened_sums.next_clipping(plan.clipping);
         }

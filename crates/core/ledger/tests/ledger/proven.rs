@@ -339,7 +339,9 @@ fn with_two_large_tensors() -> Rig {
     rig.seal_with(0..QUORUM);
     assert!(matches!(rig.conclude(), Decision::Repeat { cause: RepeatCause::NoLevels, .. }));
     assert_eq!(rig.ledger.study().unwrap().encoding_status().repeated_rounds, 0);
-    assert!(rig.events.ends_with(&[Event::Opened { round: 1, is_zero: false }, Event::Measured { round: 1 }]));
+    assert!(
+        rig.events.ends_with(&[Event::Opened { round: 1, is_zero: false }, Event::Measured { round: 1 }])
+    );
     rig.seal_with(0..QUORUM);
     assert!(matches!(rig.conclude(), Decision::Save(_)));
     rig

@@ -199,8 +199,18 @@ fn for_each_line(
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { checkpoint: Checkpoint { size, root }, until, epoch, withheld, tally, .. } = self;
-        let Tally { saved, aborted, accepted, counted, in_aborted_rounds, voided, pending, refused, newest, .. } =
-            tally;
+        let Tally {
+            saved,
+            aborted,
+            accepted,
+            counted,
+            in_aborted_rounds,
+            voided,
+            pending,
+            refused,
+            newest,
+            ..
+        } = tally;
         writeln!(f, "lines     {}, until {until}", size + 1)?;
         if *withheld > 0 {
             writeln!(

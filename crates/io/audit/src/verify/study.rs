@@ -549,6 +549,17 @@ impl From<old::Tally> for Tally {
             refused,
             newest,
         } = old;
-        Self { saved, aborted, measured: 0, accepted, counted, in_aborted_rounds, voided, pending, refused, newest }
+        Self {
+            saved,
+            aborted,
+            measured: 0,
+            accepted,
+            counted,
+            in_aborted_rounds,
+            voided,
+            pending,
+            refused,
+            newest,
+        }
     }
 }

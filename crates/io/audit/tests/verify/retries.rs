@@ -155,11 +155,11 @@ fn a_round_that_only_measures_is_no_abort_and_must_show_that_its_sum_was_opened(
         *story.event("3 save") = Event::Measured { round: 3 };
         story.events.truncate(story.position("3 save") + 1);
         if !shows_opening {
-            story.events.retain(|(name, _)| name != "3 open");
+            story.remove("3 open");
         }
         story.events.push(("end".into(), Step::Sign));
         story
     };
     assert_eq!(story(true).flaw(), None);
-    assert!(story(false).flaw().is_some());
+    assert_eq!(story(false).flaw(), Some(Flaw::OutOfPhase("confirmed")));
 }

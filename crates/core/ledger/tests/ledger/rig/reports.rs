@@ -30,7 +30,7 @@ impl Rig {
         let context = round.context().unwrap();
         let weight = |site: &Name| round.weight_of(site).unwrap();
         let weights = Vec::from_iter(round.progress().accepted.iter().map(weight));
-        let forecast = Forecast { plan: context.plan.clone(), ..study.forecast().clone() };
+        let forecast = study.forecast().under(&context.plan);
         let resting = round.invitation().idle_sites.resting();
         match format.planned().unwrap().review_with_resting(&forecast, reports, &weights, 1, resting) {
             Review::Open(opening) => {
