@@ -2252,3 +2252,10 @@ Beyond the design, the manual now admits two more things about large tensors. Th
 | The ten expected failures of [the nine issues that moved](known-issues-of-0.6.0.md) | Each is now a passing test of what holds, and `test_open_disks.py` is gone. Those of `resumed-with-memory`, `forced-start-leaves-a-proof` and `member-fills-the-log` no longer show the limit itself. | Those faults are outside the promises. A second reader has read the moves. |
 | The solver | **Stricter.** It excuses no site of a lost study, and also plays related studies in turn. | [The bug is fixed](bugs/teams-of-another-study.md). |
 | Two tests in `lost_teams.rs` | They expect one more exposed site, which is enrolled and outside the study. | A restore may have lost a study that counted it. |
+## Plans that are fitted to the cohort, and the line `measured`
+
+| Test | What changed |
+|---|---|
+| `sites_that_are_never_counted_cost_bits_but_no_second_upload` | Its first version takes 19 bits in place of 18, since shown levels now get a forecast's room when sites are absent. Its later widths and its error are unchanged. |
+| `spec/turning.tsv` | Only the planner's lines, which have new fields. |
+| `rounds_lost` in the simulator's tests, `test_networks.py`, `test_accuracy.py` | They no longer excuse any aborted round, and count `measured` lines where they counted the cause `no_levels`. |

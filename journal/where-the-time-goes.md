@@ -308,6 +308,11 @@ We broke [`sites300_100m`](../scenarios/sites300_100m.toml) off after 12 minutes
 - **The attempt with the download took 132 s,** of which 26 were the stall above. The downloads took until second 56, against a limit of 18. Node 2 stepped aside once in that attempt, because its calls waited 0.24 s, and one node's use of its disk grew by 16 GB. We did not find out whether that node was healthy.
 - **Uploads alone are within twice their limit.**
 
+### 100M parameters, with plans fitted to the cohort
+
+**The question.** The misfits came from [the giants' team](absent-giants.md), and a node's uploads on disk now have a limit. Do three nodes now carry 300 uploads of 100M parameters in 80 s, within 8 GB each of memory and scratch space, and what holds the round?
+One machine cannot hold these 300 sites, and has no links to fill. The fleet is the same.
+
 ## On one machine
 
 Release 0.5.0 and `40b9a5d4` took turns on 32 quiet cores without IFMA, with `bench/flare/compare.py`. Every last model was checked. FLARE ran beside the new build, twice as `streamed` and once as `chunked`.

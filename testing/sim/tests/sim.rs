@@ -39,6 +39,20 @@ fn a_team_that_breaks_makes_no_other_site_send_again_even_if_a_node_dies_with_pa
 }
 
 #[test]
+fn teams_take_turns_and_are_added_up_in_memory_if_their_uploads_would_fill_it() {
+    let (scenario, run) = (Path::new(SCENARIOS).join("queued_uploads.toml"), tempfile::tempdir().unwrap());
+    let variables =
+        [("WARDROUND_UPLOAD_MEMORY_MIB", "64"), ("WARDROUND_LOG", "info,wardround_coordinator=debug")];
+    let (output, report) = playing::play_with(&scenario, &["--keep".as_ref(), run.path()], &variables);
+    assert!(output.status.success() && rounds_lost(&report) == 0, "{report:#}");
+    let read = |file: &str| std::fs::read_to_string(run.path().join(file)).unwrap();
+    // Only the queue makes accumulators.
+    assert!((1..=3).any(|node| read(&format!("logs/node-{node}.log")).contains("are in one accumulator")));
+    assert!(read("record.jsonl").contains(r#""reply":{"kind":"wait"}"#), "no upload had to wait");
+    assert!(!read("audit/node-3.jsonl").contains(r#""kind":"voided""#));
+}
+
+#[test]
 fn a_slow_upload_whose_node_dies_goes_on_at_another_from_where_it_was() {
     let (_, record) = pass_and_read("standby_copies.toml", "record.jsonl");
     let fault = record.iter().position(|entry| entry["fact"] == "fault").unwrap();

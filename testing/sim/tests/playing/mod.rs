@@ -51,9 +51,15 @@ pub fn rounds_lost(report: &Value) -> u64 {
 
 /// One at a time, since each is dozens of processes.
 pub fn play(scenario: &Path, options: &[&Path]) -> (Output, Value) {
+    play_with(scenario, options, &[])
+}
+
+/// The nodes and the sites inherit these `variables`.
+pub fn play_with(scenario: &Path, options: &[&Path], variables: &[(&str, &str)]) -> (Output, Value) {
     static TURN: Mutex<()> = Mutex::new(());
     let (_turn, report) = (TURN.lock(), tempfile::NamedTempFile::new().unwrap());
     let mut command = Command::new(env!("CARGO_BIN_EXE_wardround-sim"));
+    command.envs(variables.iter().copied());
     let output =
         command.arg("sim").arg(scenario).args(options).arg("--report").arg(report.path()).output().unwrap();
     (output, serde_json::from_slice(&fs::read(report.path()).unwrap()).unwrap_or_default())

@@ -229,7 +229,7 @@ async fn make_room(
         };
         if path == UploadPath::Queued && is_news() && queue.waits_for_a_lost_mate() {
             // If this does not reach the log, it is proposed again at the next offer.
-            _ = unless_cut_off(&call.log, call.log.propose(Command::Park(upload.clone()))).await?;
+            _ = unless_cut_off(&call.log, call.log.propose(Command::Hold(upload.clone()))).await?;
         }
         return Ok(Offer::Wait);
     };

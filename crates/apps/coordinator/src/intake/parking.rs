@@ -133,7 +133,7 @@ impl Parking<'_> {
             None => Next::Close,
             // It may open again.
             Some(round) if round.is_closed() => Next::Wait,
-            Some(round) if !round.has_parked(&upload.site) => Next::TellTheLog,
+            Some(round) if !round.has_parked_at_a_node(&upload.site) => Next::TellTheLog,
             Some(round) if lacks_room || round.may_add(&upload.site, is_held) => Next::Add,
             Some(_) => Next::Wait,
         }

@@ -94,8 +94,12 @@ struct Facts {
     begins_early: bool,
 }
 
-/// Early uploads that are parked on a node's disk take about this much at most. Further ones wait at their sites.
-const MOST_PARKED_ON_DISK_BYTES: usize = 4 << 30;
+/// Early uploads wait at their sites while a node has this much of others. Those in memory count too, since they go to the
+/// disk if their mates are late.
+const MOST_BESIDE_EARLY_BYTES: usize = 4 << 30;
+/// Uploads begin on a node's disk only while it has less of them than this. A node that is itself slow makes all links look
+/// slow, and each further upload slows the others, so it would otherwise take ever more.
+const MOST_ON_DISK_BYTES: usize = 3 << 30;
 /// A wait that only spares the nodes some writes is at most this part of the time box.
 const BOX_PER_WAIT: u32 = 20;
 /// A site offers again within this time, at some node.
@@ -143,16 +147,20 @@ impl Queue<'_> {
         if waited < patience && absent.all(|(name, _)| self.is_about_to_offer(name)) {
             return false;
         }
-        let parked_on_disk = || {
-            let mut parked = staging.all();
-            parked.retain(|slot| slot.is_parked());
-            let parts = Part::all_of(&parked).into_iter();
-            parts.filter(|part| !part.is_in_memory()).map(|part| part.blob.len()).sum::<usize>()
-        };
-        Duration::from_millis(self.hints.link_ms) > timing.slow_upload(time_box)
+        self.has_a_slow_link()
             || waited >= patience.min(OFFER_HOLD)
                 && !staging.offers.has_refused_a_team_within(self.upload.study, timing.suspicion())
-                && parked_on_disk() < MOST_PARKED_ON_DISK_BYTES
+                && staged_bytes(self.intake, |_| true) < MOST_BESIDE_EARLY_BYTES
+    }
+
+    /// Whether the upload may go to the disk, if the links seem too slow to keep this node busy.
+    pub fn may_be_written(&self) -> bool {
+        self.has_a_slow_link() || staged_bytes(self.intake, |part| !part.is_in_memory()) < MOST_ON_DISK_BYTES
+    }
+
+    /// By the site's own word. Such uploads must all go at once, or the round would take several of their times.
+    fn has_a_slow_link(&self) -> bool {
+        Duration::from_millis(self.hints.link_ms) > self.log.timing.slow_upload(self.time_box())
     }
 
     fn mates(&self) -> Vec<(Name, Mate)> {
@@ -182,6 +190,13 @@ impl Queue<'_> {
         let study = ledger.studies().get(self.upload.study);
         Duration::from_millis(study.map_or(0, |study| study.settings().expected_training_ms))
     }
+}
+
+/// The whole length of the queued uploads and accumulators that `count`.
+fn staged_bytes(intake: &Intake, count: impl Fn(&Part) -> bool) -> usize {
+    let mut queued = intake.staging.all();
+    queued.retain(|slot| slot.path == UploadPath::Queued);
+    Part::all_of(&queued).into_iter().filter(count).map(|part| part.blob.len()).sum()
 }
 
 /// Whether each mate of this upload is on its way, so that the upload will not be parked for long.

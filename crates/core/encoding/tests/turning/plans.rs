@@ -88,7 +88,7 @@ fn sites_that_are_never_counted_cost_bits_but_no_second_upload() {
     for version in 0..3 {
         let training = ten_sites(&study, version, 1e-3);
         let saved = study.save(&training);
-        assert_eq!(saved.widths(), [&[None, Some(18)][..], &[Some(25)], &[Some(19)]][version as usize]);
+        assert_eq!(saved.widths(), [&[None, Some(19)][..], &[Some(25)], &[Some(19)]][version as usize]);
         assert!(training.worst_error(&saved.mean) <= 0.001);
     }
 }

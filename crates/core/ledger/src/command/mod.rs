@@ -157,6 +157,8 @@ pub enum Command {
         /// The lead for whose charter it was sent, if any.
         lead: Option<Name>,
     },
+    /// A replica has this upload wait at its site, because a mate is missing. It counts as parked until its mates have delivered.
+    Hold(Signed<Upload>),
 }
 
 impl Entry {
@@ -173,6 +175,7 @@ impl Command {
             Self::Site { message, .. } => Some(message.round_id().study),
             Self::Batch(Batch { study, .. })
             | Self::Park(Signed { body: Upload { study, .. }, .. })
+            | Self::Hold(Signed { body: Upload { study, .. }, .. })
             | Self::Stored { study, .. }
             | Self::Examined { study, .. }
             | Self::Decide { study, .. } => Some(*study),

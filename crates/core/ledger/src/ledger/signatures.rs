@@ -76,6 +76,7 @@ impl Ledger {
             | Command::Batch(_)
             | Command::FalseProof { .. }
             | Command::Park(_)
+            | Command::Hold(_)
             | Command::Stored { .. }
             | Command::Examined { .. }
             | Command::Refuse { .. }

@@ -52,6 +52,7 @@ impl Entry {
             | Command::Upgrade { .. }
             | Command::Compared { .. }
             | Command::RevokedInKit { .. }
+            | Command::Hold(_)
             | Command::KeepCode { .. }
             | Command::Recall { .. } => false,
         };

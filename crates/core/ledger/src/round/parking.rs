@@ -7,7 +7,7 @@
 use wardround_identity::{Digest, Name};
 use wardround_protocol::{Event, Upload};
 
-use super::{Intake, Phase, Round};
+use super::{Intake, ParkedAt, Phase, Round};
 use crate::Outcome;
 use crate::alliance::audit::Audit;
 
@@ -23,6 +23,11 @@ impl Round {
         self.intake().is_some_and(|intake| intake.parked.contains_key(site))
     }
 
+    /// Whether a node has verified that upload, and not only heard its offer.
+    pub fn has_parked_at_a_node(&self, site: &Name) -> bool {
+        self.intake().and_then(|intake| intake.parked.get(site)).is_some_and(|it| it.1 == ParkedAt::Node)
+    }
+
     /// Whether the site's upload is parked, and one of its mates has not delivered.
     pub fn waits_for_a_mate(&self, site: &Name) -> bool {
         self.has_parked(site) && !self.counting().mates_of(site).all(|mate| self.has_delivered(mate))
@@ -36,7 +41,7 @@ impl Round {
         let mates = || self.counting().mates_of(site);
         mates().all(|mate| self.has_delivered(mate))
             && (self.has_accepted_a_mate_of(site)
-                || mates().all(|mate| parked.get(mate).is_some_and(|hash| is_held(mate, hash))))
+                || mates().all(|mate| parked.get(mate).is_some_and(|(hash, _)| is_held(mate, hash))))
     }
 
     /// Whether the site's upload is accepted, or is parked and can still count.
@@ -54,10 +59,12 @@ impl Round {
     }
 
     /// Notes an upload that the round would accept.
-    pub(crate) fn park(&mut self, upload: Upload) -> Outcome {
+    pub(crate) fn park(&mut self, upload: Upload, place: ParkedAt) -> Outcome {
         match &mut self.phase {
-            Phase::Upload(intake) if !intake.closed && !intake.parked.contains_key(&upload.site) => {
-                intake.parked.insert(upload.site, upload.hash);
+            Phase::Upload(intake)
+                if !intake.closed && intake.parked.get(&upload.site).is_none_or(|it| it.1 < place) =>
+            {
+                intake.parked.insert(upload.site, (upload.hash, place));
                 Outcome::Done
             }
             _ => Outcome::NoOp,

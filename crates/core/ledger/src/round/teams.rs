@@ -52,7 +52,8 @@ impl Round {
         let has_failed = |mate: &Name| self.withdrawn.contains(mate) || !self.answered.contains(mate);
         self.counting().0.is_some()
             && (self.intake().is_some_and(|intake| intake.was_voided(site))
-                || self.has_parked(site)
+                || self.has_parked_at_a_node(site)
+                || self.waits_for_a_mate(site)
                 || self.counting().mates_of(site).any(has_failed))
     }
 }

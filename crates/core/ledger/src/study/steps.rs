@@ -14,6 +14,7 @@ use wardround_protocol::{
 use super::Study;
 use crate::alliance::audit::Audit;
 use crate::alliance::shared::Shared;
+use crate::round::ParkedAt;
 
 use crate::study::choice::Winner;
 use crate::{Batch, BootId, Deadline, Decision, Finding, Inquiry, NewVersion, Outcome, Round, ShareCheck};
@@ -51,8 +52,8 @@ impl Study {
         self.rounds.take_batch(batch, shared)
     }
 
-    pub(crate) fn park(&mut self, upload: Upload, shared: &Shared) -> Outcome {
-        self.rounds.park(upload, shared)
+    pub(crate) fn park(&mut self, upload: Upload, place: ParkedAt, shared: &Shared) -> Outcome {
+        self.rounds.park(upload, place, shared)
     }
 
     pub(crate) fn note_stored(&mut self, storing_node: BootId, batches: &[Digest]) -> Outcome {

@@ -131,3 +131,20 @@ fn a_round_with_only_parked_uploads_gives_up_on_their_mates_as_on_any_late_site(
     assert!(matches!(when_parked, Some((_, Decision::Abort(AbortReason::TooFewUploads)))));
     assert_eq!(when_parked, gives_up(|rig, sites| _ = rig.accept(sites)));
 }
+
+#[test]
+fn a_site_that_offers_and_never_sends_is_the_one_that_fails_its_team() {
+    let mut rig = in_teams(&[100; 12], 6);
+    for _ in 0..2 {
+        rig.play_until(Stage::Upload);
+        for site in [0, 3, 6] {
+            assert_eq!(rig.apply(Command::Hold(rig.upload(site, |_| {}))), Outcome::Done);
+        }
+        // Site 0 never sends, site 3 does, and site 6 has no need to while site 8 is missing.
+        park(&mut rig, [1, 2, 3, 4, 5, 7]);
+        assert_eq!(rig.apply(Command::Hold(rig.upload(3, |_| {}))), Outcome::NoOp);
+        rig.accept(9..12);
+        rig.decide(Decision::Abort(AbortReason::TooFewUploads));
+    }
+    assert_eq!(rig.ledger.study().unwrap().aborts().unwrap().failing, names(&[0, 8]));
+}

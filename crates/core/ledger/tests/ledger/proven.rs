@@ -339,9 +339,8 @@ fn with_two_large_tensors() -> Rig {
     rig.seal_with(0..QUORUM);
     assert!(matches!(rig.conclude(), Decision::Repeat { cause: RepeatCause::NoLevels, .. }));
     assert_eq!(rig.ledger.study().unwrap().encoding_status().repeated_rounds, 0);
-    assert!(
-        rig.events.ends_with(&[Event::Opened { round: 1, is_zero: false }, Event::Measured { round: 1 }])
-    );
+    assert_eq!(*rig.last_event(), Event::Measured { round: 1 });
+    assert!(!rig.events.iter().any(|it| matches!(it, Event::Aborted { .. } | Event::Recalibrated { .. })));
     rig.seal_with(0..QUORUM);
     assert!(matches!(rig.conclude(), Decision::Save(_)));
     rig

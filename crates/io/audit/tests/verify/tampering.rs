@@ -14,6 +14,7 @@ fn a_true_log_passes_and_accounts_for_every_accepted_update() {
     let tally = Tally {
         saved: 2,
         aborted: 1,
+        measured: 0,
         accepted: 12,
         counted: 7,
         in_aborted_rounds: 2,

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tokio::time::Instant;
+use wardround_protocol::Timing;
 
 use super::thin_link::THIN_BYTES_PER_S;
 
@@ -37,6 +38,12 @@ impl Load {
     /// How long a healthy disk may need for the bytes that could still be unwritten.
     pub fn write_out_time(&self) -> Duration {
         Duration::from_secs_f64(self.written.growth() as f64 / WRITE_OUT_BYTES_PER_S).min(LONGEST_WRITE_OUT)
+    }
+
+    /// How long a call may wait behind this node's own transfers. Downloads are slowed only once calls are late, so a busy
+    /// link is often a little later than an idle one may be.
+    pub fn link_queueing(&self, timing: Timing) -> Duration {
+        if self.is_link_busy() { timing.prompt_answer() } else { Duration::ZERO }
     }
 
     /// Whether the link has just carried more than a thin one can. A test would get only a share of it.
@@ -79,6 +86,13 @@ mod tests {
         assert_eq!(excused_s(&[[500].as_slice(), &[0; 30]].concat()).await, 5);
         assert_eq!(excused_s(&[[500].as_slice(), &[0; 40]].concat()).await, 0);
         assert_eq!(excused_s(&[500; 100]).await, 15);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_busy_link_excuses_a_call_of_a_third_of_a_second_but_none_of_a_second() {
+        let excused = async |megabytes| after([megabytes; 5]).await.link_queueing(Timing::default());
+        assert!((340..1000).contains(&excused(500).await.as_millis()));
+        assert_eq!(excused(1).await, Duration::ZERO);
     }
 
     #[tokio::test(start_paused = true)]

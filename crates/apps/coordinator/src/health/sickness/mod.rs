@@ -76,7 +76,7 @@ impl Watchdog {
             // The log is on the same disk.
             let on_disk = [disk, backlog.lag(&self.log, &self.replica, &self.gossip, &peers)];
             let mut symptoms = vec![
-                links.lag(&self.log, &each_link, &peers),
+                Symptom::worst_beyond(load.link_queueing(timing), [links.lag(&self.log, &each_link, &peers)]),
                 Symptom::worst_beyond(load.write_out_time(), on_disk),
                 threads.lag(timing),
                 Symptom::new(

@@ -185,7 +185,8 @@ impl Rooms {
         // If peers answer late too, it is this node's own link that is slow, and more uploads would only crowd it.
         let has_use = are_mostly_filling(&slots)
             && has_use_for_more(to_memory, to_disk, slots.len())
-            && !self.throttle.is_crowded();
+            && !self.throttle.is_crowded()
+            && queue.is_none_or(Queue::may_be_written);
         // Other studies may have all the memory.
         let has_none =
             slots.is_empty() && (queue.is_none() || to_memory == 0 || staging.has_other_studies(study));

@@ -9,6 +9,7 @@ use wardround_protocol::{Event, Refusal, Upload};
 use super::Rounds;
 use crate::alliance::audit::Audit;
 use crate::alliance::shared::Shared;
+use crate::round::ParkedAt;
 use crate::round::require;
 use crate::{Admission, Batch, NodeId, Outcome, ProvenUpload, Roster, Round, Verdict};
 
@@ -107,10 +108,10 @@ impl Rounds {
         Outcome::Judged(accepted.unwrap_or(verdicts))
     }
 
-    pub fn park(&mut self, upload: Upload, shared: &Shared) -> Outcome {
+    pub fn park(&mut self, upload: Upload, place: ParkedAt, shared: &Shared) -> Outcome {
         let admission = self.admit_again(upload.study, &upload, shared.roster, shared.audit.at);
         let round = self.open.as_mut().filter(|_| admission == Ok(Admission::Welcome));
-        round.map_or(Outcome::NoOp, |round| round.park(upload))
+        round.map_or(Outcome::NoOp, |round| round.park(upload, place))
     }
 
     /// Takes a batch out of the open round, and its sites' acceptances with it.
