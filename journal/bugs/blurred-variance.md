@@ -24,5 +24,6 @@ A variance that starts at zero, as a debiased average does, or that has no mean 
 Sites now narrow the blur in every tensor that has no negative value. That asks nothing of the user, and costs other tensors almost nothing: an element of zero is never narrowed, nor is a scale that keeps half its value.
 Noise cannot be narrowed, so signing asks about each vector without negative values that is not known to be trained.
 
-We left out one case: a vector of zeros with no other of its shape, in a file that declares no roles. It looks exactly like the `b` of every regression in NumPy, so asking would stop most such studies of 0.5.0. We know of no library that keeps a variance in that form.
+We first left out a vector of zeros with no other of its shape, since it looks exactly like the `b` of every regression in NumPy. But that was a guess, and a wrong one saves negative variances. Signing now asks about it too, so such a study with noise needs the line `running_variances = []`.
+Only a study's single averaged tensor is not asked about, since that must be what it trains. `noise_asks_about_a_vector_of_zeros_that_has_no_other_of_its_shape` failed first.
 The tests are `a_tensor_without_negative_values_gets_none_from_the_blur_whatever_its_name` and `noise_asks_about_a_variance_whose_name_shows_nothing`, and both failed first.

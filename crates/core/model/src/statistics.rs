@@ -98,15 +98,13 @@ impl Base {
     }
 
     /// The names of the vectors of this view that could be variances, going by their values alone: none is negative. Those
-    /// that are known to be trained are left out, which are all but the buffers if the study `names_its_buffers`. So is a
-    /// vector of zeros, such as a bias, unless it is a buffer or a mean of its shape may stand beside it.
+    /// that are known to be trained are left out, which are all but the buffers if the study `names_its_buffers`. So is the
+    /// only tensor that the study averages.
     pub fn unsigned_vectors(&self, names_its_buffers: bool) -> Result<Vec<&str>, BaseError> {
-        let (parameters, shapes) = (self.noted_parameters()?, vectors_by_shape(self.layout()));
+        let parameters = self.noted_parameters()?;
         let has_several = self.layout().real_tensors().count() > 1;
         let is_open = |it: &Tensor| {
-            !(names_its_buffers || parameters.contains(&it.name) || has_telling_name(it))
-                && has_several
-                && (shapes[&it.shape] > 1 || !self.all(it, |value| value == 0.0))
+            has_several && !(names_its_buffers || parameters.contains(&it.name) || has_telling_name(it))
         };
         let unsigned = (self.layout().real_tensors())
             .filter(|it| is_vector(it) && !it.is_statistic() && it.noted.is_none())

@@ -366,6 +366,22 @@ fn noise_asks_about_a_variance_whose_name_shows_nothing() {
     assert!(sign(&[("w", 0.0)], &[], "").is_ok());
 }
 
+/// It may be a regression's intercept, or a debiased average of squares.
+#[test]
+fn noise_asks_about_a_vector_of_zeros_that_has_no_other_of_its_shape() {
+    let folder = tempfile::tempdir().unwrap();
+    let tensors = [("w", vec![3, 2], 24), ("s", vec![2], 8)]
+        .map(|(name, shape, bytes)| (Tensor::new(name, shape, DType::F32), vec![0; bytes]));
+    fs::write(folder.path().join("first"), Model::from_tensors(tensors).unwrap().bytes()).unwrap();
+    let noise = "privacy = { unit = 'hospital', epsilon = 8, delta = 1e-6, clip = 1.0 }";
+    let sign = |keys: &str| first_model(folder.path(), "first", &format!("{keys}\n{noise}")).map(drop);
+    let error = sign("").unwrap_err();
+    assert!(error.contains(r#": ["s"]."#) && error.contains("`running_variances = []`"), "{error}");
+    assert_eq!(sign("running_variances = []"), Ok(()));
+    assert!(sign("running_variances = ['s']").unwrap_err().contains(r#"local = ["s"]"#));
+    assert_eq!(first_model(folder.path(), "first", "").map(drop), Ok(()));
+}
+
 #[test]
 fn noise_needs_the_running_variances_to_be_local_or_frozen() {
     let layer = [("bn.weight", 2.0), ("bn.running_mean", 0.0), ("bn.running_var", 1.0)];
