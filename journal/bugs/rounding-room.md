@@ -6,6 +6,9 @@
 
 **With [turned pieces](../turning.md#in-the-protocol)** the units are coarser, and the test's site can send 23 times its share, where it could send 6.7 times. What it gains is still only as large as an honest site's rounding. The figures below are from before.
 
+Most of that limit was slack. It used Hoeffding's inequality, as if each value's square could be 0 or 1 with even chances, but a light site's are rare ones among zeros. Bernstein's inequality brings the site down to **15.7 times,** at no cost and with the same chance of refusing an honest site.
+No limit can get below about 10.5 with these units, since that is the norm of the honest site's own rounded integers. Getting back to 6.7 takes three more bits at this `precision`, or 12 in place of 9, and the shorter words are what such a study signs for. So we stopped there.
+
 **What we tried.** An honest light site's upload is mostly rounding, so a tighter limit would refuse it. We therefore built units that are fine enough for the lightest site. The table is for 100,000 values at a `precision` of 0.3. Each cell has the bits for a value, and how many times its share a site of weight 1 can send.
 
 | The weights | Today | Units for the lightest site | Units for a weight of 1 | The default `precision` |

@@ -6,6 +6,9 @@ const ARITHMETIC: f64 = 1.0 + 1e-6;
 /// An honest site exceeds its limit with a chance of `exp(-2 * 6^2)`, by Hoeffding's inequality. That is below 1e-31.
 const DEVIATIONS: f64 = 6.0;
 
+/// Where two bounds are added, each fails with a chance of `exp(-73)`. Together that is below 1e-31 too.
+const SURPRISE: f64 = 73.0;
+
 /// What rounding can add to the weighted norm of some tensors.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Room {
@@ -36,9 +39,14 @@ impl Room {
         let worst = self.total_norm(norm, 1);
         let norm = norm * ARITHMETIC;
         // A value's variance is at most 1/4, and also at most its own magnitude.
-        let expected = norm * norm + (self.squares / 4.0).min(norm * self.squares.sqrt());
-        let spread = 2.0 * self.largest_weight * norm + self.fourth_powers.sqrt();
-        (expected + DEVIATIONS * spread).min(worst * worst) as u128
+        let (magnitudes, weight) = (norm * self.squares.sqrt(), self.largest_weight);
+        let expected = norm * norm + (self.squares / 4.0).min(magnitudes);
+        let spread = DEVIATIONS * (2.0 * weight * norm + self.fourth_powers.sqrt());
+        // A light site's values are mostly far below one unit, so their squares are rare ones among zeros. Bernstein's
+        // inequality bounds those, and Hoeffding's the others, whose squares have a range of at most thrice their magnitude.
+        let of_small = weight * (2.0 * SURPRISE * magnitudes).sqrt() + 2.0 / 3.0 * SURPRISE * weight * weight;
+        let of_large = 3.0 * weight * norm * (SURPRISE / 2.0).sqrt();
+        (expected + spread.min(of_small + of_large)).min(worst * worst) as u128
     }
 
     /// A bound on the sum of the roots of so many sites' limits, if their norms add up to `norm`.

@@ -336,6 +336,7 @@ fn a_light_site_can_prove_no_more_than_its_share_of_the_bound() {
             excess.set(largest(1) / largest(1000));
         });
     }
+    assert!(excess.get() < 16.0, "{} times its share is more than the documents admit", excess.get());
     assert!(
         excess.get() < 1.1,
         "known issue: rounding-room: it can send {:.1} times its share",

@@ -162,7 +162,7 @@ fn the_same_inputs_give_the_same_bits_on_any_machine_and_any_number_of_threads()
     for threads in [1, 3] {
         assert_eq!(
             rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap().install(digest),
-            "eef891c1c2b28b44"
+            "8645828bc68d0edb"
         );
     }
 }
