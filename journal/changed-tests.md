@@ -2259,3 +2259,11 @@ Beyond the design, the manual now admits two more things about large tensors. Th
 | `sites_that_are_never_counted_cost_bits_but_no_second_upload` | Its first version takes 19 bits in place of 18, since shown levels now get a forecast's room when sites are absent. Its later widths and its error are unchanged. |
 | `spec/turning.tsv` | Only the planner's lines, which have new fields. |
 | `rounds_lost` in the simulator's tests, `test_networks.py`, `test_accuracy.py` | They no longer excuse any aborted round, and count `measured` lines where they counted the cause `no_levels`. |
+## A cancelled momentum, the blur's room and the proof's room
+
+| Tests | Change |
+|---|---|
+| `test_cancelled_momentum.py` | **A weaker promise.** It was an expected failure at a 1,000-fold fall. It now demands the precision at a 300-fold fall, and the same absolute error at a 100,000-fold one. [The bug's page](bugs/cancelled-momentum.md) says why no more can be promised. |
+| `a_mean_that_suddenly_…`, `an_optimizer_with_a_state_costs_…` | Stricter: a 300-fold fall under three optimizers, from a 90-fold one under FedAvgM. That takes 22 bits, from 21. |
+| `a_blurred_tensor_keeps_its_limit_…` | Its mechanism is gone. Its replacement demands twice the limit and no bias. |
+| `the_same_inputs_give_the_same_bits_…` | A new digest, since the limits of the low size classes are tighter. |

@@ -433,6 +433,8 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A newcomer can be put beside sites that an earlier sum has shown](newcomer-beside-exposed-sites.md)
 - [An honest site that rebooted before each of two honest wraps was suspended](reboot-before-a-wrap.md)
 - [An extremely small step of a large tensor is saved outside its precision](unresolved-steps.md)
+- [A study stalls on a needed site whose few values cannot be blurred](few-values-stall.md)
+- [A step misses its precision if the mean nearly cancels the server's momentum](cancelled-momentum.md), which ends in a promise that can be kept
 - [A retry in which another site is the idle one shows the nodes two sites' updates](idle-sites-swap.md)
 - [Five ways in which milestones failed](milestones-miss-cases.md)
 - [A revision does not name a site that was its newcomers' mate in a later study](teams-of-another-study.md)
@@ -468,7 +470,6 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A large model's round is repeated where release 0.3.0 saved it](needless-repeats.md)
 - [A launcher that relays through pipes carries the unmasked update](launchers-carry-updates.md)
 - [A missing site holds a round for a day, or a study of named sums for good](required-site-missing.md)
-- [A step misses its precision if the mean nearly cancels the server's momentum](cancelled-momentum.md)
 - [A named sum can show a single patient](sums-show-patients.md)
 - [A needed holder that withholds its shares is not shut out](unnamed-holders.md)
 - [A node that is cut off shows its status to revoked members](revoked-staff.md)
@@ -482,7 +483,6 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A site that is revoked after the opening is still counted](revoked-after-the-opening.md)
 - [A site that was cut short, or had lost its local tensors, showed in a repeated step](one-site-trains-otherwise.md)
 - [A spoiler can go unnamed, or return](spoiler-unnamed.md)
-- [A study stalls on a needed site whose few values cannot be blurred](few-values-stall.md)
 - [A sum that is only just balanced is still nearly its heaviest site's update](heavy-site-shows.md)
 - [A version can be the update of one site whose step dwarfs all the others](large-update-shows.md)
 - [A withdrawal can tell a lying coordinator whether a patient is at a named site](telling-withdrawal.md)

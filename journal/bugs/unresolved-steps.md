@@ -32,3 +32,7 @@ Keeping float64 only for a small `tau` would save memory, but a low `beta2` or a
 **What is left** is a wait, and no wrong step. An upload has at most 2^32 integers, so a float64 tensor of 130 million values cannot have all 33 digits. A step that needs them is repeated until it grows.
 
 **The tests** failed first. They are the three on large tensors in [`encoder/tiny_steps.rs`](../../crates/core/encoding/tests/encoder/tiny_steps.rs), and `an_adaptive_step_is_accurate_however_far_the_largest_values_are_above_tau`.
+
+**A check with new inputs.** Four uneven sites on real processes trained four versions of a model with six large tensors, under FedAvg with a limit of 1e6, FedAvgM, and FedAdam with a `tau` of 1e-6 and a `beta2` of 0.3.
+Against exact means, the worst error over `precision` was 0.68 for float32 rows of seven orders of magnitude, 0.69 for float32 steps of 3e-34, and 0.81 for float64 steps down to 7e-210. An idle tensor stayed as it was.
+In float16 and bfloat16 the error was about 0.45 of one step of the format where that is larger than `precision`, and no step was over 0.1% too long or too short.

@@ -148,3 +148,12 @@ def test_the_log_and_the_status_count_the_sites_that_blurred_a_first_step_of_ada
     assert [line.get("blurred_sites") for line in scripted.audit("saved")] == [2, None]
     encoding = scripted.status()["encoding"]
     assert (encoding["blurred_sites"], encoding["blurred_versions"]) == (0, 1)
+
+
+def test_a_study_goes_on_with_needed_sites_whose_signs_are_at_the_limit(scripted):
+    """Blurring takes half of their values beyond the limit, and their norm too. Neither may be cut."""
+    scripted.open('new["w"] += 0.99 * np.sign(draw(120_000, 0))')
+    scripted.play(1, {"w": np.zeros(120_000, np.float32)}, blur=["*"])
+    assert not scripted.audit("withdrew") and scripted.audit("saved")[0]["blurred_sites"] == 3
+    ratios = scripted.step(1) / scripted.mean_update(1)
+    assert ratios.mean() == pytest.approx(1, abs=0.005) and ratios.std() == pytest.approx(1 / 3, abs=0.01)

@@ -48,14 +48,6 @@ def test_a_study_of_named_sums_goes_on_when_one_of_seven_sites_is_missing(script
     promise(is_saved, "it waits, although six sites are online and the quorum is four")
 
 
-@known_issue("few-values-stall")
-def test_a_study_that_blurs_goes_on_with_a_needed_site_whose_few_values_are_large(scripted):
-    """Its steps are signs, and within the limit of 1."""
-    scripted.open('new["w"] += 0.75 * (np.sign if site == 0 else np.tanh)(draw(1000, site))')
-    is_saved = scripted.saves(1, blur=["*"])
-    promise(is_saved, f"the site withdrew as {[line['cause'] for line in scripted.audit('withdrew')]}")
-
-
 @known_issue("contested-tensor")
 def test_the_audit_log_does_not_name_the_one_honest_site_whose_tensor_has_few_values(scripted):
     start(scripted, ONE_SENDS_SIGNS.replace("site == 0", "site == 0 and task.version"), [], 2)

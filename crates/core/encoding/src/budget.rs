@@ -56,7 +56,7 @@ pub(crate) fn keeping_error(terms: &Terms, tensor: usize) -> f64 {
 
 /// Whether a tensor's values may be so far above `tau` that the optimizer would magnify even that error beyond the precision.
 pub(crate) fn is_spoiled_by_turning(terms: &Terms, tensor: usize) -> bool {
-    let most_error = keeping_error(terms, tensor) * terms.tensors[tensor].limit;
+    let most_error = keeping_error(terms, tensor) * terms.largest_value(tensor);
     terms.optimizer == OptimizerKind::Adaptive && 2.0 * most_error / LEAST_TAU > in_step(terms)
 }
 

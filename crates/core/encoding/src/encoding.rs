@@ -56,7 +56,10 @@ impl Encoding {
             // could open one in which an outlier is most of the sum.
             (ClipNorm::Median { .. }, None) => Some(0.0),
         };
-        let bound = clip.unwrap_or(f64::INFINITY).min(classes.edge(outlier_class));
+        // The top class also holds the updates that only their blur takes beyond its edge.
+        let largest =
+            if outlier_class == TOP_CLASS { terms.largest_norm() } else { classes.edge(outlier_class) };
+        let bound = clip.unwrap_or(f64::INFINITY).min(largest);
         let (cut, rotation) = (Cut::new(terms), Rotation::new(plan.rotation));
         let mut grids = Grids::new(terms, &cut, plan, cohort, bound);
         let placement = Placement::new(&mut grids.arrays, terms.ballot)?;
@@ -158,7 +161,7 @@ impl Encoding {
 
     /// The most that a whole update of this class measures after clipping.
     pub(crate) fn clipped_edge(&self, class: Class) -> f64 {
-        self.classes.edge(class).min(self.bound)
+        if class == TOP_CLASS { self.bound } else { self.classes.edge(class).min(self.bound) }
     }
 }
 

@@ -161,7 +161,7 @@ impl Round<'_> {
     }
 
     fn real(&self, role: Role, tensor: usize, len: usize, weight: u64) -> Grid {
-        let (scale, limit) = (self.terms.scale(tensor), self.terms.tensors[tensor].limit);
+        let (scale, limit) = (self.terms.scale(tensor), self.terms.largest_value(tensor));
         let unit = weight as f64 * self.proof_unit * scale;
         // A turned value can have the whole norm of its piece.
         let most = (limit * if role == Role::Wide { 1.0 } else { root(len) }).min(self.bound * scale);

@@ -21,7 +21,8 @@ use crate::survey::{
 #[derive(Clone, Copy)]
 pub struct Noise {
     spacing: Spacing,
-    reach: f64,
+    /// Values are held within this magnitude.
+    pub(crate) reach: f64,
     /// The relative step of the format in which the trainer gave the update itself.
     own_epsilon: f64,
 }

@@ -92,7 +92,7 @@ impl Survey {
         let mut hasher = Zeroizing::new(blake3::Hasher::new_derive_key("wardround encoding v1 dither"));
         hasher.update(&seed.to_le_bytes());
         let mut surveys = Vec::new();
-        for (tensor, (extent, blocks)) in terms.tensors.iter().zip(tensors).enumerate() {
+        for (tensor, blocks) in tensors.enumerate() {
             let (mut survey, mut largest) = (Self::default(), 0.0);
             for (part, (own_peak, hashes)) in &blocks {
                 (survey, largest) = (survey.and(*part), peak(&[largest, *own_peak]));
@@ -100,7 +100,7 @@ impl Survey {
             }
             if !largest.is_finite() {
                 return Err(UpdateError::NotFinite { tensor });
-            } else if largest > extent.limit * f64::from(LIMIT_TOLERANCE) {
+            } else if largest > terms.largest_value(tensor) * f64::from(LIMIT_TOLERANCE) {
                 return Err(UpdateError::BeyondLimit { tensor, largest });
             }
             surveys.push(survey);

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 
 use wardround_encoding::{Trained, VALUES_PER_MAGNITUDE, few_valued_tensors};
-use wardround_plan::Tensors;
+use wardround_plan::{LARGEST_BLUR, LIMIT_TOLERANCE, Tensors};
 use zeroize::Zeroizing;
 
 use crate::limits::{matches, round_up};
@@ -45,13 +45,11 @@ enum Obstacle {
     /// Its new values are most likely counts or indices, which noise would spoil.
     WholeNumbers,
     NotNamed,
-    /// A blurred value could exceed the tensor's limit. Cutting it off there would bias the mean.
+    /// The noise of a twin with a wider limit could take a value beyond twice its own. Cutting it off would bias the mean.
     NoRoom {
         suggested_limit: f32,
     },
 }
-
-const LARGEST_FACTOR: f64 = 2.0;
 
 /// A tensor is read this many values at a time.
 const PIECE: usize = 4096;
@@ -125,7 +123,9 @@ impl Blur<'_> {
     /// `largest_step` is that of the tensor from which the noise is made, which may be this one's twin.
     fn obstacle(self, base: &Base, update: &Update, index: usize, largest_step: f64) -> Option<Obstacle> {
         let tensor = &base.layout().tensors()[index];
-        let reach = update.changes()[index].peak() + (LARGEST_FACTOR - 1.0) * largest_step;
+        let reach = update.changes()[index].peak() + (LARGEST_BLUR - 1.0) * largest_step;
+        let limit = f64::from(self.limits.of(tensor)) * f64::from(LIMIT_TOLERANCE);
+        let room = limit * if self.may_apply_to(tensor) { LARGEST_BLUR } else { 1.0 };
         // The step may have been rounded to float32.
         let is_whole = |(old, step): (f64, f64)| {
             (old + step - (old + step).round()).abs() <= f64::from(f32::EPSILON) * step.abs()
@@ -134,8 +134,8 @@ impl Blur<'_> {
             Some(Obstacle::WholeNumbers)
         } else if !self.names(tensor) {
             Some(Obstacle::NotNamed)
-        } else if reach > self.limits.of(tensor).into() {
-            Some(Obstacle::NoRoom { suggested_limit: round_up(2.0 * reach as f32) })
+        } else if reach > room {
+            Some(Obstacle::NoRoom { suggested_limit: round_up(reach as f32) })
         } else {
             None
         }
@@ -156,7 +156,7 @@ fn multiply(change: &mut Change, base: &Base, index: usize, key: &[u8; 32]) {
     let mut words = Zeroizing::new(vec![[[0; 8]; 2]; PIECE.min(change.len())]);
     let blurred = |value: f64, (words, &old): (&[[u8; 8]; 2], &f64)| {
         let word = u64::from_le_bytes(words[usize::from(value < 0.0)]);
-        let (factor, new) = (LARGEST_FACTOR * (word as f64 / u64::MAX as f64), old + value);
+        let (factor, new) = (LARGEST_BLUR * (word as f64 / u64::MAX as f64), old + value);
         if (0.0..-value).contains(&new) { value - new * (factor - 1.0) } else { value * factor }
     };
     let keeps_signs = tensor.needs_exact_elements() || tensor.is_buffer || base.all(tensor, |old| old >= 0.0);
@@ -248,8 +248,8 @@ impl FewValues {
                  of mean zero."
             ),
             Obstacle::NoRoom { suggested_limit } => format!(
-                "It cannot be blurred, since that may double a step, and max_abs_update leaves no room for that. Raise \
-                 this tensor's max_abs_update to {suggested_limit:?} in study.toml, or lower the learning rate."
+                "It cannot be blurred, since it must get the noise of a tensor with larger steps, and max_abs_update \
+                 leaves no room for that. Raise this tensor's max_abs_update to {suggested_limit:?} in study.toml, or lower the learning rate."
             ),
             Obstacle::WholeNumbers => "Its values are whole numbers, which blurring would spoil. If they are counts or \
                 indices, give the tensor an integer type in the study's `model`, and name it in max_abs_update."

@@ -142,10 +142,11 @@ fn only_named_tensors_with_few_values_are_blurred_and_zeros_stay() {
 }
 
 #[test]
-fn a_blurred_tensor_keeps_its_limit_and_one_without_room_for_that_is_not_blurred() {
-    let (sent, blurred) = apply(&["*"], [signs(0.5, 0), signs(0.501, 0)], 0);
-    assert!(blurred.tensors == ["a"] && sent.iter().all(|it| it.abs() <= 1.0));
-    assert!(blurred.left.unwrap().advice().contains("max_abs_update to 3.0"));
+fn a_step_at_the_limit_is_blurred_without_bias_and_stays_within_twice_the_limit() {
+    let (sent, blurred) = apply(&["*"], [signs(0.501, 0), signs(0.999, 0)], 0);
+    assert!(blurred.tensors == ["a", "b"] && blurred.left.is_none() && sent.iter().all(|it| it.abs() <= 2.0));
+    let size = sent[LEN..].iter().map(|it| it.abs()).sum::<f32>() / LEN as f32;
+    assert!((size - 0.999).abs() < 0.02, "{size}");
 }
 
 #[test]

@@ -19,7 +19,7 @@ pub use plan::{Levels, Plan, RepeatCause, Words};
 pub use size::{LIFT, PieceSize, Size, power_of_two};
 pub use tensors::Tensors;
 pub use terms::{
-    BallotPart, ClipNorm, DEFAULT_OUTLIER_FACTOR, DEFAULT_PRECISION, Extent, Format, LEAST_TAU,
+    BallotPart, ClipNorm, DEFAULT_OUTLIER_FACTOR, DEFAULT_PRECISION, Extent, Format, LARGEST_BLUR, LEAST_TAU,
     LIMIT_TOLERANCE, NamedSum, NoiseScale, OUTLIER_FACTORS, OptimizerKind, PRECISIONS, SMALL_MODEL, Terms,
 };
 pub use turnout::{Turnout, norm_of_weights};

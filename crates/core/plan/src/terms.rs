@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use crate::classes::Class;
+use crate::classes::{Class, root};
 
 /// The `precision` of a study that signs none.
 pub const DEFAULT_PRECISION: f64 = 0.001;
@@ -28,6 +28,9 @@ pub const SMALL_MODEL: usize = 100_000;
 /// A trainer that keeps to the limit can still pass it by the rounding of `new - old`, so this much is allowed.
 pub const LIMIT_TOLERANCE: f32 = 1.0001;
 
+/// The most that blurring multiplies a value by.
+pub const LARGEST_BLUR: f64 = 2.0;
+
 /// What a study's charter and model say about its updates.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Terms {
@@ -45,6 +48,8 @@ pub struct Terms {
     /// The indices, in order, of the tensors in which every element matters, such as running variances. They have 64 bits
     /// whatever their size, and their steps are not rounded.
     pub exact_tensors: Vec<usize>,
+    /// The indices, in order, of the tensors that a site may blur.
+    pub blurred_tensors: Vec<usize>,
     /// The length of each tensor's rows. A long row that no site moved stays exactly as it is. It may be empty.
     pub row_lens: Vec<usize>,
     /// [`SMALL_MODEL`]. Tests lower it, to plan a model that is quick to encode.
@@ -146,6 +151,7 @@ impl Terms {
             precision: DEFAULT_PRECISION,
             optimizer: OptimizerKind::Plain,
             exact_tensors: Vec::new(),
+            blurred_tensors: Vec::new(),
             row_lens: Vec::new(),
             small_model: SMALL_MODEL,
             allows_dominant_site: false,
@@ -156,6 +162,20 @@ impl Terms {
     /// What a tensor is divided by in the norm of a whole update: its limit over the default limit.
     pub fn scale(&self, tensor: usize) -> f64 {
         self.tensors[tensor].limit / self.default_limit
+    }
+
+    /// The largest magnitude in this tensor of what a site sends, and so of the mean. The limit applies before the blur, since
+    /// cutting a blurred value off would bias the mean.
+    pub fn largest_value(&self, tensor: usize) -> f64 {
+        let is_blurred = self.blurred_tensors.binary_search(&tensor).is_ok();
+        self.tensors[tensor].limit * if is_blurred { LARGEST_BLUR } else { 1.0 }
+    }
+
+    /// The norm of a whole update that has the [largest value](Self::largest_value) everywhere.
+    pub fn largest_norm(&self) -> f64 {
+        let real: usize = self.tensors.iter().filter(|it| it.is_real()).map(|it| it.len).sum();
+        let blurred: usize = self.blurred_tensors.iter().map(|&it| self.tensors[it].len).sum();
+        self.default_limit * root(real + (LARGEST_BLUR * LARGEST_BLUR - 1.0) as usize * blurred)
     }
 
     /// The `outlier_factor` as the nearest number of size classes.

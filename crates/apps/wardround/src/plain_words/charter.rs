@@ -192,7 +192,8 @@ fn describe_blur(patterns: &[String]) -> String {
     format!(
         "\n- In place of that, the agent blurs a tensor with few values if it has one of these names, where * is any text: {names}. \
          It multiplies each value of that tensor's update by a secret factor between 0 and 2. This noise has a mean of zero, \
-         and is 58% of the size of the hospital's update of that tensor. The precision below does not cover it."
+         and is 58% of the size of the hospital's update of that tensor. The precision below does not cover it, \
+         and it can take a step in such a tensor to twice the limit."
     )
 }
 

@@ -27,6 +27,9 @@ pub(crate) const WEIGHT_ROUNDING: f64 = 9.0 / 8.0;
 /// step if a later mean cancels most of it.
 const STATE_BITS: u8 = 4;
 
+/// FedAvgM gets one more, except in words of this width. Longer ones have no ring rows, which doubles a site's work.
+const LONGEST_NARROW: u8 = 24;
+
 /// What a plan asks for the pieces, held within public limits. No plan is refused, since a site's refusal could reveal the
 /// size of its update.
 pub(crate) struct Wishes {
@@ -45,9 +48,13 @@ impl Wishes {
             Words::Shown(levels) => (levels_of(cut, levels), levels.extra_bits),
             Words::Forecast(levels) => (with_room(cut, levels), levels.extra_bits.saturating_add(1)),
         };
-        let bits = least_bits.saturating_add(more_bits).min(64);
+        let bits = least_bits.saturating_add(more_bits);
+        // An adaptive optimizer's share of the precision already gives it this bit.
+        let for_momentum = terms.optimizer == OptimizerKind::Momentum && bits != LONGEST_NARROW;
+        let bits = bits.saturating_add(for_momentum.into()).min(64);
         let unit = |(piece, level): (&Piece, f64)| {
-            let most = terms.default_limit.min(bound / root(piece.len));
+            let most =
+                (terms.largest_value(piece.tensor) / terms.scale(piece.tensor)).min(bound / root(piece.len));
             let level = if plan.digits_of(piece.tensor) > 0 { 0.0 } else { level };
             (level / terms.scale(piece.tensor)).min(most) * RANGE * power_of_two(1 - i32::from(bits))
         };

@@ -135,7 +135,7 @@ impl Encoding {
         let real = || self.terms.tensors.iter().zip(measures).filter(|(extent, _)| extent.is_real());
         let norms = real().map(|(extent, it)| it.squares.sqrt() * self.terms.default_limit / extent.limit);
         // No element is beyond its limit, so only the rounding of this sum could take it past the top class.
-        let norm = norms.map(|norm| norm * norm).sum::<f64>().sqrt().min(self.classes.top);
+        let norm = norms.map(|norm| norm * norm).sum::<f64>().sqrt().min(self.terms.largest_norm());
         // Integers have no part in the norm, and the squares of a tiny float64 step are zero. But class 0 says that nothing moved.
         let class = self.classes.of(norm).max(measures.iter().any(|it| it.peak > 0.0).into());
         let factor = match self.bound {

@@ -43,7 +43,11 @@ impl Encoding {
     /// would add up instead of cancelling.
     pub fn survey(&self, trained: Trained, seed: u32) -> Result<Surveyed, UpdateError> {
         let (hasher, surveys) = Survey::of_update(&self.terms, trained, seed)?;
-        let (noise_words, noises) = (stream_of(&hasher), noise::for_update(&self.terms.tensors, &surveys));
+        let (noise_words, mut noises) =
+            (stream_of(&hasher), noise::for_update(&self.terms.tensors, &surveys));
+        for &tensor in &self.terms.blurred_tensors {
+            noises[tensor].reach = self.terms.largest_value(tensor);
+        }
         let measure = |tensor: usize, extent: &Extent| {
             let noise = noises[tensor];
             if self.grids.arrays[tensor].role == Role::Turned {

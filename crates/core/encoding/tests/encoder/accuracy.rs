@@ -2,10 +2,11 @@
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use wardround_encoding::Trained;
 use wardround_plan::RepeatCause::{BoundsFixed, Misfit};
 use wardround_plan::{ClipNorm, Extent, Format, OptimizerKind};
 
-use crate::alliance::{Alliance, LENGTHS, Task, UNEVEN, normal, relative_error};
+use crate::alliance::{Alliance, LENGTHS, Task, UNEVEN, ZEROS, normal, relative_error};
 
 /// Uneven weights, limits and formats, under any precision and clipping.
 pub fn random_alliance(rng: &mut StdRng) -> Alliance {
@@ -30,6 +31,26 @@ pub fn random_alliance(rng: &mut StdRng) -> Alliance {
     alliance.terms.precision = [1e-3, 1e-3, 0.01, 0.1, 0.3][rng.random_range(0..5)];
     alliance.terms.small_model = [0, 0, 100_000][rng.random_range(0..3)];
     alliance
+}
+
+/// The last tensor is not blurred, so it keeps its limit.
+#[test]
+fn blurred_steps_of_up_to_twice_the_limit_are_neither_clipped_nor_cut() {
+    for clip_norm in [ClipNorm::Outliers, ClipNorm::None] {
+        let mut alliance = Alliance::new(&[100; 3], &[3000, 40, 2], 1.0);
+        (alliance.terms.blurred_tensors, alliance.terms.clip_norm) = (vec![0, 1], clip_norm);
+        let update = vec![vec![1.99; 3000], vec![-1.99; 40], vec![1.0; 2]];
+        for _ in 0..3 {
+            let saved = alliance.save(|_| update.clone());
+            assert!(saved.clipped.iter().all(|it| it.factor == 1.0));
+            assert!(saved.step.iter().zip(&update).all(|(step, it)| relative_error(step, it) <= 1e-3));
+        }
+        for (tensor, value) in [(1, 2.01), (2, 1.01)] {
+            let mut update = update.clone();
+            update[tensor][0] = value;
+            assert!(alliance.encoding().survey(Trained { update: &update, base: ZEROS }, 0).is_err());
+        }
+    }
 }
 
 #[test]

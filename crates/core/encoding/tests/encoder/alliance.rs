@@ -306,7 +306,7 @@ impl Alliance {
         let (mut step, mut bytes) = (decoded.mean.clone(), Vec::new());
         for (tensor, (step, truth)) in step.iter_mut().zip(&truth).enumerate() {
             compact::round(step, accepted.download_errors[tensor], &mut bytes);
-            let limit = self.terms.tensors[tensor].limit;
+            let limit = self.terms.largest_value(tensor);
             let error = relative_error(step, &Vec::from_iter(truth.iter().map(|it| it.clamp(-limit, limit))));
             if self.terms.tensors[tensor].is_real() {
                 self.error = self.error.max(error);

@@ -22,6 +22,8 @@ struct Played {
     error: f64,
     /// The same against the exact mean's step from the saved state.
     own_error: f64,
+    /// The first of these again, over the larger of the step and the root mean square of the recent steps.
+    error_in_recent: f64,
 }
 
 fn named(name: &str, tau: Option<f64>, beta2: Option<f64>) -> OptimizerSettings {
@@ -36,6 +38,7 @@ fn play(settings: OptimizerSettings, course: Course) -> Played {
     let terms = base.layout().terms(&UpdateLimits::uniform(1.0), PRECISION, &optimizer);
     let mut study = Study::new(Terms { small_model: 0, ..terms });
     let (mut rng, mut states, mut played) = (rng(0), [None, None], Played::default());
+    let mut recent_squares = 0.0;
     let lasting = normal(&mut rng, ROWS * ROW, 1.0);
 
     for version in 0..14 {
@@ -64,6 +67,10 @@ fn play(settings: OptimizerSettings, course: Course) -> Played {
             norm(values(&next.model).iter().zip(values(wanted)).map(|(a, b)| a - b)) / norm(values(wanted))
         };
         played.error = played.error.max(error(&exact.model));
+        let size = norm(values(&exact.model));
+        recent_squares = 0.81 * recent_squares + 0.19 * size * size;
+        let in_recent = error(&exact.model) * size / size.max(f64::sqrt(recent_squares));
+        played.error_in_recent = played.error_in_recent.max(in_recent);
         played.own_error = played.own_error.max(error(&own.model));
         played.widths.extend(saved.widths().into_iter().flatten());
         states = [next.state, exact.state];
@@ -72,8 +79,8 @@ fn play(settings: OptimizerSettings, course: Course) -> Played {
 }
 
 #[test]
-fn an_optimizer_with_a_state_costs_five_or_six_more_bits() {
-    for (name, settled) in [("FedAvg", 16), ("FedAvgM", 21), ("FedAdam", 22), ("FedYogi", 22)] {
+fn an_optimizer_with_a_state_costs_six_more_bits() {
+    for (name, settled) in [("FedAvg", 16), ("FedAvgM", 22), ("FedAdam", 22), ("FedYogi", 22)] {
         let Played { widths, error, .. } = play(named(name, None, None), |_, _| (1e-3, 1.0));
         assert!(error <= PRECISION && widths.len() == 14 && widths[13] == settled, "{name}: {widths:?}");
     }
@@ -96,15 +103,31 @@ fn a_mean_that_cancels_the_momentum_gets_finer_units_for_its_own_part_of_the_ste
     assert!(played.own_error <= PRECISION && played.widths.iter().any(|&it| it > 24));
 }
 
-/// `journal/bugs/cancelled-momentum.md` has the share at which the precision is missed.
+/// Release 0.5.0 kept the precision up to about 240-fold here. `journal/bugs/cancelled-momentum.md` says why there is a limit.
 #[test]
-fn a_mean_that_suddenly_leaves_a_hundredth_of_the_velocity_keeps_the_precision() {
+fn a_mean_that_suddenly_makes_the_velocity_fall_three_hundredfold_keeps_the_precision() {
     let course: Course = |version, _| match version {
-        0..3 => (1e-9, 1e6),
-        3 => (1e-9, -0.9 * 2.71e6 + 0.01 * 2.71e6),
+        3 => (1e-9, -0.9 * 2.71e6 * (1.0 - 1.0 / 300.0)),
         _ => (1e-9, 1e6),
     };
-    assert!(play(named("FedAvgM", None, None), course).error <= PRECISION);
+    for name in ["FedAvgM", "FedAdam", "FedYogi"] {
+        let error = play(named(name, None, None), course).error;
+        assert!(error <= PRECISION, "{name}: {error}");
+    }
+}
+
+#[test]
+fn however_far_the_velocity_falls_the_errors_stay_within_the_precision_of_the_recent_steps() {
+    let courses: [Course; 2] = [
+        |version, _| {
+            (1e-12, if version == 3 { -0.9 * 2.71e9 * (1.0 - 1e-4) } else { 1e9 * f32::from(version < 3) })
+        },
+        |version, _| (1e-4, if version % 2 == 0 { 100.0 } else { -90.0 }),
+    ];
+    for course in courses {
+        let played = play(named("FedAvgM", None, None), course);
+        assert!(played.error_in_recent <= PRECISION && played.own_error <= PRECISION, "{played:?}");
+    }
 }
 
 #[test]

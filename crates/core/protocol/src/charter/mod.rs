@@ -217,7 +217,11 @@ impl Charter {
         let terms = averaged.terms(&self.limits, self.precision, &self.hyperparameters.optimizer);
         let sums = self.sums.arrays(self.copies(layout).array());
         let ballot = self.best.as_ref().map(|_| wardround_model::Ballot::PART);
+        let is_blurred = |&index: &usize| {
+            terms.tensors[index].is_real() && self.blur().may_apply_to(&averaged.tensors()[index])
+        };
         Terms {
+            blurred_tensors: (0..terms.tensors.len()).filter(is_blurred).collect(),
             sums,
             ballot,
             outlier_factor: self.outlier_factor,

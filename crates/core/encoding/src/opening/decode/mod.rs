@@ -203,8 +203,8 @@ impl Decoder<'_> {
             let values = rest.split_off_mut(..integers.len()).expect("a row holds its stretches");
             self.add_further_digits(&mut digits, array, integers.start, values)?;
             let unit = self.encoding.grids.arrays[array].unit;
-            if let Some(extent) = terms.tensors.get(array) {
-                let limit = self.sites.map_or(f64::INFINITY, |_| extent.limit);
+            if array < terms.tensors.len() {
+                let limit = self.sites.map_or(f64::INFINITY, |_| terms.largest_value(array));
                 let (norm, peak) = scale_and_measure(values, unit / self.share, limit);
                 sizes.push(PieceSize { tensor: array as u32, norm, peak });
             } else {

@@ -41,7 +41,7 @@ impl Decoder<'_> {
         take: &mut dyn FnMut(usize, &[f64]),
     ) -> Result<PieceSize, Stopped> {
         let (encoding, piece) = (self.encoding, self.encoding.cut.pieces()[index]);
-        let (array, extent) = (encoding.grids.of_piece(index), &encoding.terms.tensors[piece.tensor]);
+        let (array, limit) = (encoding.grids.of_piece(index), encoding.terms.largest_value(piece.tensor));
         let (grid, first) = (&encoding.grids.arrays[array], encoding.placement.first_values[array]);
         let mut readers = [(); 2].map(|()| Reader::new(encoding.layout(), self.sum, self.sites.is_some()));
         let (mut hadamard, mut read) = (ROOM.take(), Ok(()));
@@ -60,7 +60,7 @@ impl Decoder<'_> {
         let worth = if grid.depth > 0 { power_of_two_in(finest_unit.max(peak(values) * unit)) } else { LIFT };
         let (mut room, factor) =
             (Vec::new(), normalizer(piece) * if grid.depth > 0 { unit / worth } else { unit });
-        let limit = self.sites.map_or(f64::INFINITY, |_| extent.limit * LIFT / worth);
+        let limit = self.sites.map_or(f64::INFINITY, |_| limit * LIFT / worth);
         let (total, largest) =
             flip_and_measure(values, encoding.rotation.signs(index, piece, &mut room), factor, limit);
         let values = &mut values[..piece.elements];
