@@ -1,6 +1,7 @@
 //! The memory and the disk space that a study takes.
 
 use serde::Serialize;
+use wardround_model::Optimizer;
 use wardround_protocol::Room;
 
 use super::Args;
@@ -30,7 +31,9 @@ impl Machines {
         let state = args.optimizer.state_len(&args.layout()) as f64;
         let room = Room::of_sizes(args.invite, model as u64, upload as u64, state as u64);
         let all_at_once = LEAST_MEMORY + f64::from(args.invite + 4) * upload + 2.0 * (model + state);
-        let per_parameter = SITE_MEMORY_PER_PARAMETER * if args.parameter_bytes == 8 { 2.0 } else { 1.0 };
+        let is_adaptive = matches!(args.optimizer, Optimizer::FedAdam(_) | Optimizer::FedYogi(_));
+        let keeps_float64 = args.parameter_bytes == 8 || is_adaptive;
+        let per_parameter = SITE_MEMORY_PER_PARAMETER * if keeps_float64 { 2.0 } else { 1.0 };
         Self {
             node_memory_gb: all_at_once.min(MOST_NODE_MEMORY) / 1e9,
             node_round_disk_gb: room.for_versions(1) as f64 / 1e9,
