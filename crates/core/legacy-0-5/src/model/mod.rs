@@ -2,8 +2,6 @@
 //!
 //! An `Update` is a site's new weights minus the old ones. A `ServerStep` makes the next version from their sum.
 
-mod dtype;
-mod layout;
 mod limits;
 mod metrics;
 mod optimizer;
@@ -12,13 +10,9 @@ mod sums;
 
 pub use wardround_legacy::model::tensor_terms;
 
-pub use dtype::DType;
-
 pub use self::tensor_terms::TensorTerms;
 pub use limits::UpdateLimits;
-pub use metrics::{
-    BadMetric, Disclosure, MetricKind, MetricTerms, Metrics, SiteMetrics, short as short_figure,
-};
+pub use metrics::{BadMetric, Disclosure, MetricKind, MetricTerms, Metrics, SiteMetrics};
 pub use optimizer::{Optimizer, Real};
 pub use schedule::{BadSchedule, Schedule};
 pub use sums::{BadSums, SumTerms};

@@ -57,13 +57,6 @@ impl Optimizer {
     }
 }
 
-impl Default for Optimizer {
-    /// Plain averaging: the next version is the weighted mean of the sites' weights.
-    fn default() -> Self {
-        Self::FedAvg { learning_rate: Real(1.0) }
-    }
-}
-
 impl PartialEq for Real {
     fn eq(&self, other: &Self) -> bool {
         self.0.to_bits() == other.0.to_bits()

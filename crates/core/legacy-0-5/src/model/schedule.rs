@@ -1,7 +1,6 @@
 //! The schedule of the server's learning rate.
 
 use std::f64::consts::PI;
-use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
@@ -72,23 +71,5 @@ impl Schedule {
         } else {
             Ok(())
         }
-    }
-}
-
-impl fmt::Display for Schedule {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { warmup_rounds, decay, decay_rounds, final_factor } = self;
-        f.write_str("The learning rate ")?;
-        if *warmup_rounds > 0 {
-            write!(f, "rises to that value over {warmup_rounds} round(s), and then ")?;
-        }
-        let curve = match decay {
-            Decay::Constant => return f.write_str("stays the same."),
-            Decay::Linear => "in a straight line",
-            Decay::Cosine => "along a cosine",
-            Decay::Exponential => "exponentially",
-        };
-        let span = decay_rounds.map_or("the rest of the study".into(), |rounds| format!("{rounds} round(s)"));
-        write!(f, "falls {curve} towards {final_factor} times that value, over {span}.")
     }
 }

@@ -1,7 +1,5 @@
 //! The plan that sites are sent, and what the ledger keeps in order to make the next one.
 
-use std::fmt;
-
 use serde::{Deserialize, Serialize};
 
 use crate::plan::clipping::Clipping;
@@ -97,23 +95,5 @@ impl Forecast {
     /// A forecast that clips as an earlier sum did and knows nothing else, for a restored or migrated study.
     pub fn with_clipping(clipping: Clipping) -> Self {
         Self { plan: Plan { clipping, ..Plan::default() }, ..Self::default() }
-    }
-}
-
-impl fmt::Display for RepeatCause {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(match self {
-            Self::NoMedian => "the median size of the updates had to be measured first",
-            Self::NoBound => "an update was far larger than the others, and there was no bound yet to clip it to",
-            Self::UpdatesGrew => "the updates of several sites outgrew the learned bound",
-            Self::BoundsFixed => {
-                "it would have clipped more than clip_norm allows, and a wider bound would expose a site that an \
-                 aborted sum clipped; if this goes on, have the trainers take smaller steps, or have the root waive the \
-                 retry rule for every site of that sum with `wardround study sign-waiver`"
-            }
-            Self::SizeJumped => "the updates were far larger or smaller than in the last version",
-            Self::Wrapped => "a value of the sum may have been too large for its word, so all words are now wider",
-            Self::TooCoarse => "the step of some tensor was too small for its unit, so that unit is now finer",
-        })
     }
 }

@@ -5,8 +5,7 @@
 //!
 //! The replicated log holds results from here, so logarithms come from `libm`, which gives the same on every machine.
 
-use std::iter::Sum;
-use std::ops::{Add, Mul};
+use std::ops::Mul;
 
 use serde::{Deserialize, Serialize};
 
@@ -47,24 +46,10 @@ impl Rho {
     }
 }
 
-impl Add for Rho {
-    type Output = Self;
-
-    fn add(self, other: Self) -> Self {
-        Self(self.0 + other.0)
-    }
-}
-
 impl Mul<u64> for Rho {
     type Output = Self;
 
     fn mul(self, times: u64) -> Self {
         Self(self.0 * times as f64)
-    }
-}
-
-impl Sum for Rho {
-    fn sum<I: Iterator<Item = Self>>(losses: I) -> Self {
-        losses.fold(Self::default(), Add::add)
     }
 }

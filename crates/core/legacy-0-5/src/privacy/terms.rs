@@ -3,9 +3,6 @@
 //! Updates and noise are whole numbers of *steps*. The root signs the numbers of steps, and each site checks that they
 //! keep the promise.
 
-use std::fmt;
-use std::str::FromStr;
-
 use serde::{Deserialize, Serialize};
 
 use crate::privacy::Rho;
@@ -142,26 +139,5 @@ impl Privacy {
             ((1..=100_000).contains(&self.uploads), BadPrivacy::Uploads),
         ];
         rules.into_iter().try_for_each(|(holds, otherwise)| if holds { Ok(()) } else { Err(otherwise) })
-    }
-}
-
-impl fmt::Display for Unit {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(match self {
-            Self::Hospital => "hospital",
-            Self::Patient => "patient",
-        })
-    }
-}
-
-impl FromStr for Unit {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        match text {
-            "hospital" => Ok(Self::Hospital),
-            "patient" => Ok(Self::Patient),
-            _ => Err("the unit is `hospital` or `patient`"),
-        }
     }
 }

@@ -113,13 +113,6 @@ impl Hyperparameters {
     }
 }
 
-impl Default for Hyperparameters {
-    /// Plain averaging, no settings for trainers, and nothing that the operator may change.
-    fn default() -> Self {
-        Self { optimizer: Optimizer::default(), trainer_settings: "{}".into(), amendable: BTreeMap::new() }
-    }
-}
-
 impl Range {
     pub fn contains(&self, value: f64) -> bool {
         (self.min.0..=self.max.0).contains(&value)

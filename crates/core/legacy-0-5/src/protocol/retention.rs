@@ -1,7 +1,6 @@
 //! The root's rule for which of a study's versions the nodes keep. Without one, they keep all.
 
 use std::collections::BTreeSet;
-use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Statement, Time};
@@ -61,21 +60,4 @@ impl Retention {
 
 impl Statement for Retention {
     const DOMAIN: &'static str = "wardround retention v1";
-}
-
-/// Names the versions that are deleted.
-impl fmt::Display for Retention {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut kept = Vec::from_iter(match self.last {
-            0 => None,
-            1 => Some("the last".into()),
-            last => Some(format!("the last {last}")),
-        });
-        kept.extend(self.every.map(|every| format!("one in every {every}")));
-        kept.extend(self.versions.iter().map(|version| format!("version {version}")));
-        match kept.is_empty() {
-            true => f.write_str("all versions, the last one too"),
-            false => write!(f, "all versions but {}", kept.join(" and ")),
-        }
-    }
 }

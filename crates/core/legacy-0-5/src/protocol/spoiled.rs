@@ -2,8 +2,6 @@
 //!
 //! Only a study that was migrated from an earlier release has one. Today no such update is saved.
 
-use std::fmt;
-
 use serde::{Deserialize, Serialize};
 use wardround_identity::Name;
 
@@ -17,18 +15,4 @@ pub struct Spoiled {
     pub sites: Vec<Name>,
     /// Whether no round starts until an operator restores an earlier version or resumes the study.
     pub waits: bool,
-}
-
-impl fmt::Display for Spoiled {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(
-            f,
-            "since version {}, the model has an update whose sender was convicted for it",
-            self.version
-        )?;
-        if !self.sites.is_empty() {
-            write!(f, " ({})", Vec::from_iter(self.sites.iter().map(Name::as_str)).join(", "))?;
-        }
-        Ok(())
-    }
 }

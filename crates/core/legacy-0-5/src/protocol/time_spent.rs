@@ -1,7 +1,5 @@
 //! Where the time of a round and of a whole study goes.
 
-use std::fmt;
-
 use serde::{Deserialize, Serialize};
 
 /// One site's report on its latest round. The nodes could time most of it from the site's requests.
@@ -28,27 +26,4 @@ pub struct TimeSpent {
     pub saving_ms: u64,
     /// Aborted rounds, and waits between rounds.
     pub lost_ms: u64,
-}
-
-impl TimeSpent {
-    fn total_ms(&self) -> f64 {
-        self.overheads().iter().map(|&(ms, _)| ms as f64).sum::<f64>() + self.training_ms as f64
-    }
-
-    fn overheads(&self) -> [(u64, &'static str); 4] {
-        [
-            (self.fetching_ms, "downloads"),
-            (self.uploading_ms, "uploads"),
-            (self.saving_ms, "unmasking and saving"),
-            (self.lost_ms, "aborts and waits between rounds"),
-        ]
-    }
-}
-
-impl fmt::Display for TimeSpent {
-    /// The shares of the time that were not spent training.
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let share = |(ms, what)| format!("{what} {:.1}%", 100.0 * ms as f64 / self.total_ms().max(1.0));
-        f.write_str(&self.overheads().map(share).join(", "))
-    }
 }

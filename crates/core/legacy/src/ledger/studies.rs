@@ -37,11 +37,6 @@ impl Studies {
         self.iter().filter(move |study| !study.finished || Some(study.digest) == last)
     }
 
-    /// The hashes of all the files that the replicas must keep.
-    pub fn files(&self) -> impl Iterator<Item = Digest> {
-        self.iter().flat_map(Study::files)
-    }
-
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Study> {
         self.all.iter_mut()
     }

@@ -1,7 +1,7 @@
 //! A point in the audit log, which the cluster key signs.
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Anchor, Statement};
+use wardround_identity::Statement;
 use wardround_merkle::Hash;
 
 /// The root of the audit tree over its first `size` lines.
@@ -9,12 +9,6 @@ use wardround_merkle::Hash;
 pub struct Checkpoint {
     pub size: u64,
     pub root: Hash,
-}
-
-impl From<Checkpoint> for Anchor {
-    fn from(Checkpoint { size, root }: Checkpoint) -> Self {
-        Self { size, root }
-    }
 }
 
 impl Statement for Checkpoint {

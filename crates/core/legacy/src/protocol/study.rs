@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use crate::model::{BadMetric, MetricTerms, Optimizer, TensorTerms, UpdateLimits};
 use crate::privacy::{BadPrivacy, Privacy};
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Digest, Name, Signed, Statement, Time};
+use wardround_identity::{Digest, Name, Statement, Time};
 
 use crate::protocol::{FirstModel, ForbiddenChange, Hyperparameters, Members, Risk, Series, risks};
 
@@ -207,15 +207,6 @@ impl Charter {
         let honest_sites = self.least_quorum.saturating_sub(self.colluders);
         self.privacy.map_or(Ok(()), |privacy| privacy.check(honest_sites))
     }
-}
-
-/// Every charter that this signature covers: one for each run of a series, or else this one alone.
-pub fn runs_of(signed: &Signed<Charter>) -> Vec<Signed<Charter>> {
-    if signed.body.series.is_none() {
-        return vec![signed.clone()];
-    }
-    let runs = (1..).map_while(|run| signed.body.of_run(run));
-    runs.map(|body| Signed { body, signature: signed.signature }).collect()
 }
 
 impl Statement for Charter {

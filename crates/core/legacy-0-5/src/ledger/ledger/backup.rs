@@ -1,6 +1,6 @@
 //! The ledger without its secrets, and a new cluster's ledger made from that.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use crate::protocol::AllianceEvent;
 use serde::{Deserialize, Serialize};
@@ -19,11 +19,6 @@ pub struct Backup {
 }
 
 impl Backup {
-    /// The versions of this study that the backup does without, because only other backups hold them. Its restore deletes them.
-    pub fn given_up(&self, study: &Study) -> BTreeSet<u64> {
-        if self.ledger.rules().is_8() { BTreeSet::new() } else { study.versions_given_up() }
-    }
-
     pub fn rotation(&self) -> Option<&Signed<Rotation>> {
         self.ledger.rotation()
     }

@@ -18,7 +18,7 @@ pub mod succession;
 pub mod waits;
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use crate::plan::Forecast;
 use crate::protocol::release::Format;
@@ -231,11 +231,6 @@ impl Study {
         let is_next = !self.is_finished() && self.newest().hash == model;
         let mut copies = self.versions.iter().enumerate().filter(|(_, version)| version.hash == model);
         is_next || copies.any(|(index, _)| self.opened_sums.has_opened_on(index))
-    }
-
-    /// The versions that the root has given up, and that are kept only because a running backup lists them.
-    pub fn versions_given_up(&self) -> BTreeSet<u64> {
-        self.versions.given_up(&self.needs(), Format::NEWEST)
     }
 
     fn needs(&self) -> Needs {

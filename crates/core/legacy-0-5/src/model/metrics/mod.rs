@@ -6,5 +6,5 @@
 mod pooled;
 mod terms;
 
-pub use pooled::{Metrics, SiteMetrics, short};
+pub use pooled::{Metrics, SiteMetrics};
 pub use terms::{BadMetric, Disclosure, MetricKind, MetricTerms};

@@ -1,7 +1,6 @@
 //! The alliance's figures, from the sum of the sites' words.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
@@ -214,42 +213,4 @@ impl Figure {
     }
 }
 
-impl fmt::Display for Figure {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        const MOST_COUNTS_SHOWN: usize = 25;
-        match self {
-            Self::Sum { value } | Self::Mean { value, .. } => f.write_str(&short(*value)),
-            Self::Histogram { counts, .. } if counts.len() > MOST_COUNTS_SHOWN => {
-                let shown: u128 = counts.iter().flatten().copied().map(u128::from).sum();
-                write!(f, "{shown} in {} cells", counts.iter().flatten().count())?;
-                match counts.iter().filter(|count| count.is_none()).count() {
-                    0 => Ok(()),
-                    hidden => write!(f, " ({hidden} more hidden)"),
-                }
-            }
-            Self::Histogram { shape, counts } => {
-                let cells =
-                    Vec::from_iter(counts.iter().map(|it| it.map_or("hidden".into(), |it| it.to_string())));
-                let rows = cells.chunks(shape.last().map_or(1, |&side| side.max(1) as usize));
-                f.write_str(&Vec::from_iter(rows.map(|row| format!("[{}]", row.join(", ")))).join(" "))
-            }
-            &Self::Feature { count, mean: Some(mean), variance: Some(variance), .. } => {
-                write!(f, "count {count}, mean {}, variance {}", short(mean), short(variance))
-            }
-            Self::Feature { count, .. } => {
-                write!(f, "count {count}, mean and variance hidden (they would give away a hidden bin)")
-            }
-        }
-    }
-}
-
 pub const MILLION: f64 = 1e6;
-
-/// A number with at least three significant digits.
-pub fn short(value: f64) -> String {
-    match value.abs() {
-        size if size < 1e15 && size.fract() == 0.0 => format!("{value}"),
-        0.01..1e6 => format!("{value:.4}"),
-        _ => format!("{value:.3e}"),
-    }
-}

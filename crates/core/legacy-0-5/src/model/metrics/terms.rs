@@ -1,7 +1,6 @@
 //! The metrics that a study asks for. The root signs them, so a hospital knows beforehand which figures it will send.
 
 use std::collections::BTreeMap;
-use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
@@ -124,20 +123,6 @@ impl MetricKind {
                     return Err(BadMetric::Bins(name.into()));
                 }
                 if exact { Ok(()) } else { Err(BadMetric::FeatureInManyRounds(name.into())) }
-            }
-        }
-    }
-}
-
-impl fmt::Display for MetricKind {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Sum => f.write_str("a sum"),
-            Self::Mean => f.write_str("a mean and its number of records"),
-            Self::Histogram { .. } => write!(f, "a histogram of {} counts", self.cells()),
-            Self::Feature { bins: 0, .. } => f.write_str("a count, mean and variance"),
-            Self::Feature { range: [low, high], bins } => {
-                write!(f, "a count, mean and variance, and {bins} bins from {low} to {high}")
             }
         }
     }

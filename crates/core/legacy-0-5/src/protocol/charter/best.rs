@@ -1,6 +1,6 @@
 //! The signed rule that says which version is the best, and when a study has waited long enough for a better one.
 
-use crate::model::{MetricKind, Metrics, SiteMetrics, short_figure};
+use crate::model::{MetricKind, Metrics, SiteMetrics};
 use serde::{Deserialize, Serialize};
 use wardround_identity::Name;
 
@@ -162,18 +162,5 @@ impl Mode {
             "auroc" | "auprc" => Some(Self::Max),
             _ => None,
         }
-    }
-}
-
-impl std::fmt::Display for Best {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(
-            f,
-            "version {}, with {} {}",
-            self.version,
-            self.metric.escape_debug(),
-            short_figure(self.value)
-        )?;
-        self.site.iter().try_for_each(|site| write!(f, " at {site}"))
     }
 }

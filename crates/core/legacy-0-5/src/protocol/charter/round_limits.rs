@@ -23,12 +23,6 @@ impl RoundLimits {
     pub const DEADLINE_BOXES: RangeInclusive<f64> = 1.0..=10.0;
 }
 
-impl Default for RoundLimits {
-    fn default() -> Self {
-        Self { max_wait_s: None, max_deadline_boxes: 10.0 }
-    }
-}
-
 impl Charter {
     /// The most by which a round's deadline may follow its time box.
     pub fn longest_extension(&self, time_box: Duration) -> Duration {

@@ -19,11 +19,6 @@ pub struct Backup {
 }
 
 impl Backup {
-    /// The cluster's format. Only a cluster that has formed makes backups, so it has one.
-    pub fn format(&self) -> u32 {
-        self.ledger.format().unwrap_or_default()
-    }
-
     /// The same on any machine and at any time, so its lines repeat the time of the backup's last.
     pub fn restore(self, authority: &Authority) -> (Ledger, Vec<String>) {
         let Self { mut ledger, open_rounds } = self;

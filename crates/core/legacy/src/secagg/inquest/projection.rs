@@ -1,7 +1,7 @@
 //! What is projected, onto how many rows, and how large each row may be.
 
 use std::fmt;
-use std::ops::{Add, Range, RangeInclusive, Sub};
+use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
@@ -146,10 +146,6 @@ impl Bounds {
 }
 
 impl Projection {
-    pub fn from_fn(mut row: impl FnMut(usize) -> u32) -> Self {
-        Self(std::array::from_fn(|group| std::array::from_fn(|index| row(32 * group + index))))
-    }
-
     pub fn rows(&self) -> &[u32] {
         self.0.as_flattened()
     }
@@ -193,22 +189,6 @@ impl Projector {
     pub(super) fn draw(&self, coins: Coins, first: usize, words: &mut [u32]) {
         words.fill(0);
         expand([(&Label::Coins.bytes(&[&self.key, &[coins as u8]]), Sign::Plus)].into_iter(), first, words);
-    }
-}
-
-impl Add for Projection {
-    type Output = Self;
-
-    fn add(self, other: Self) -> Self {
-        Self::from_fn(|row| self.rows()[row].wrapping_add(other.rows()[row]))
-    }
-}
-
-impl Sub for Projection {
-    type Output = Self;
-
-    fn sub(self, other: Self) -> Self {
-        Self::from_fn(|row| self.rows()[row].wrapping_sub(other.rows()[row]))
     }
 }
 
