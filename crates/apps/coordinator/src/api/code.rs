@@ -1,13 +1,11 @@
 //! Takes and serves the archives of signed code. A node only checks their hashes, and never unpacks one.
 
-use std::io;
 use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use futures::TryStreamExt;
 use wardround_identity::{Digest, Membership, Role, Signed, codec};
 use wardround_ledger::{Command, Ledger};
 use wardround_protocol::code::MAX_CODE_BYTES;
@@ -35,18 +33,12 @@ pub async fn keep(
         heartbeats.during(call.read_new_study(body, MAX_OPERATION_BYTES)).await?;
     let code = match heartbeats.during(code_to_keep(&call, &by, &files, &charter, &settings, bytes)).await {
         Ok(code) => code,
-        Err(failure) => {
-            // The sender hears the answer only once it has sent everything.
-            _ = heartbeats.during(pieces.try_for_each(async |_| Ok(()))).await;
-            return Err(failure);
-        }
+        Err(failure) => return Err(heartbeats.during(call.fail_after(pieces, failure)).await),
     };
+    let not_signed = |error| Failure::Rejected(format!("the code is not the one that was signed: {error}"));
     let file = match heartbeats.during(files.create_from(code, bytes, pieces)).await {
         Ok(file) => file,
-        Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-            return Err(Failure::Rejected(format!("the code is not the one that was signed: {error}")));
-        }
-        Err(error) => return Err(call.bad_model_body(&error).await.unwrap_or_else(|| error.into())),
+        Err(error) => return Err(call.failure_to_store(error, not_signed).await),
     };
     // The log keeps code for good, so the promise need not end.
     let label = FileLabel::of_version(code, charter.body.digest(), u64::MAX);

@@ -1,12 +1,10 @@
 //! Starts a study. Its first model goes to the disk and on to another replica as it arrives, and is checked on the disk.
 
 use std::fmt::Display;
-use std::io;
 use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::State;
-use futures::TryStreamExt;
 use wardround_identity::codec;
 use wardround_ledger::Command;
 use wardround_net::blocking;
@@ -94,26 +92,17 @@ async fn take_first_model(
             let file = files.new_file_like_newest(len).await?;
             let head_start =
                 HeadStart::begin(gossip, first_for_a_majority(&call.log, gossip), charter.first_model, &file);
-            let error = match file.fill_from(charter.first_model, pieces).await {
-                Ok(()) => return Ok((file, head_start)),
-                Err(error) => error,
+            return match file.fill_from(charter.first_model, pieces).await {
+                Ok(()) => Ok((file, head_start)),
+                Err(error) => Err(call.failure_to_store(error, bad_first_model).await),
             };
-            return Err(match call.bad_model_body(&error).await {
-                Some(failure) => failure,
-                None if error.kind() == io::ErrorKind::InvalidData => bad_first_model(error),
-                None => error.into(),
-            });
         }
         Ok(()) => {
             Failure::unavailable("its disk has no room for the first model; free some space or grow it")
         }
         Err(too_large) => bad_first_model(too_large),
     };
-    // The sender hears the answer only once it has sent everything.
-    match pieces.try_for_each(async |_| Ok(())).await {
-        Ok(()) => Err(trouble),
-        Err(error) => Err(call.bad_model_body(&error).await.unwrap_or(trouble)),
-    }
+    Err(call.fail_after(pieces, trouble).await)
 }
 
 fn unusable(error: Unusable) -> Failure {

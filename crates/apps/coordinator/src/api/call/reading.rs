@@ -5,7 +5,7 @@ use std::io;
 use axum::body::Body;
 use axum::extract::Query;
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use wardround_identity::{Name, Role, Signed, codec};
@@ -36,7 +36,7 @@ impl Call {
     }
 
     /// Reads a `NewStudy` up to its first model, whose length and bytes it gives too. Only that may be long: the lists in the
-    /// terms grow 24-fold when they are decoded. If the model's bytes break off, [`Self::bad_model_body`] has the answer.
+    /// terms grow 24-fold when they are decoded. If the model's bytes break off, [`Self::failure_to_store`] has the answer.
     pub async fn read_new_study(&self, body: Body, max_terms_bytes: usize) -> Reply<(NewTerms, Pieces)> {
         let mut body = PacedBody::new(body, MAX_MODEL_BYTES + max_terms_bytes, Pace::default());
         let terms = async {
@@ -60,8 +60,25 @@ impl Call {
         Ok((terms, stream::iter([Ok(first_piece)]).chain(chunk_transfer::pieces_of(body)).boxed()))
     }
 
-    /// The answer to an error from storing those bytes, if the fault is the body's.
-    pub async fn bad_model_body(&self, error: &io::Error) -> Option<Failure> {
+    /// The answer to an error from storing those bytes. `not_signed` gives it if they are not the signed ones.
+    pub async fn failure_to_store(&self, error: io::Error, not_signed: fn(io::Error) -> Failure) -> Failure {
+        match self.bad_model_body(&error).await {
+            Some(failure) => failure,
+            None if error.kind() == io::ErrorKind::InvalidData => not_signed(error),
+            None => error.into(),
+        }
+    }
+
+    /// Drops those bytes before it gives `failure`, since the sender hears the answer only once it has sent everything.
+    pub async fn fail_after(&self, pieces: Pieces, failure: Failure) -> Failure {
+        match pieces.try_for_each(async |_| Ok(())).await {
+            Ok(()) => failure,
+            Err(error) => self.bad_model_body(&error).await.unwrap_or(failure),
+        }
+    }
+
+    /// The answer to an error from reading those bytes, if the fault is the body's.
+    async fn bad_model_body(&self, error: &io::Error) -> Option<Failure> {
         match error.get_ref().and_then(|inner| inner.downcast_ref::<BodyError>()) {
             Some(error) => Some(self.bad_body(*error).await),
             None if error.kind() == io::ErrorKind::UnexpectedEof => {

@@ -373,26 +373,7 @@ mod tests {
         assert_eq!(lines.values().map(|line| line.count).sum::<u64>(), 1000);
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn a_day_of_requests_by_a_caller_that_is_shut_out_adds_few_lines() {
-        for reason in
-            [Refusal::UnknownCredential, Refusal::Revoked, Refusal::MembershipEnded, Refusal::NotEnrolled]
-        {
-            let (mut queue, began, mut lines) = (Queue::new(Pace::of(reason)), Instant::now(), 0);
-            while began.elapsed() < Duration::from_secs(86_400) {
-                queue.add(None, reason);
-                let (written, next_turn) = queue.take();
-                lines += written.len();
-                sleep_until(next_turn).await;
-            }
-            assert!(lines < 1400, "{lines} lines for {reason:?}");
-        }
-    }
-
-    /// A line has over 200 bytes, and every node keeps it for good.
-    #[tokio::test(start_paused = true)]
-    async fn a_day_of_forbidden_requests_by_a_member_adds_few_lines() {
-        let reason = Refusal::Forbidden;
+    async fn lines_of_a_day_of_requests(reason: Refusal) -> usize {
         let (mut queue, began, mut lines) = (Queue::new(Pace::of(reason)), Instant::now(), 0);
         while began.elapsed() < Duration::from_secs(86_400) {
             queue.add(None, reason);
@@ -400,6 +381,23 @@ mod tests {
             lines += written.len();
             sleep_until(next_turn).await;
         }
+        lines
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_day_of_requests_by_a_caller_that_is_shut_out_adds_few_lines() {
+        for reason in
+            [Refusal::UnknownCredential, Refusal::Revoked, Refusal::MembershipEnded, Refusal::NotEnrolled]
+        {
+            let lines = lines_of_a_day_of_requests(reason).await;
+            assert!(lines < 1400, "{lines} lines for {reason:?}");
+        }
+    }
+
+    /// A line has over 200 bytes, and every node keeps it for good.
+    #[tokio::test(start_paused = true)]
+    async fn a_day_of_forbidden_requests_by_a_member_adds_few_lines() {
+        let lines = lines_of_a_day_of_requests(Refusal::Forbidden).await;
         assert!(lines < 10_000, "it added {lines}");
     }
 
