@@ -123,6 +123,14 @@ fn the_least_cell_is_signed_and_is_5_by_default() {
 }
 
 #[test]
+fn a_key_that_is_no_longer_needed_is_accepted_and_not_signed() {
+    let charter = |more: &str| define(&format!("{SMALLEST}{more}"), 0.0).unwrap().charter;
+    for line in ["answer_deadline_s = 5", "spot_check_rate = 0.5", "least_weight_cap = 2"] {
+        assert_eq!(charter(line), charter(""));
+    }
+}
+
+#[test]
 fn runs_share_a_model_only_with_noise_or_the_accepted_risk() {
     let series = |more: &str| define(&format!("{SMALLEST}runs = 2\n{more}"), 0.0);
     assert!(matches!(series(""), Err(StudyFileError::RunsShareAModel(1, 2))));
