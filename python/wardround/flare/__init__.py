@@ -51,6 +51,8 @@ def run(
     So is one that is launched once, after a restart or when the study goes back, unless it is `restartable`.
     That declares that its state follows from the round's number, or may begin anew.
     """
+    # `restartable` is off because a schedule that begins anew gives a wrong model without any error.
+    # See journal/bugs/restart-resets-a-clients-state.md.
     if not os.path.isfile(script):
         raise FileNotFoundError(f"there is no script {script}")
     if restartable and not launch_once:

@@ -38,7 +38,8 @@ pub struct Policy {
     pub trusted_leads: BTreeSet<Name>,
     /// When the site joins rounds. With `None` it always does.
     pub hours: Option<Vec<Hours>>,
-    /// How many trainers an agent for all studies runs at once. With `None` there is no limit.
+    /// How many trainers an agent for all studies runs at once, which bounds the memory that they take. By default there is
+    /// no limit, since a study must wait for its turn. Set it if the trainers share a GPU. See `journal/waiting-for-a-turn.md`.
     pub max_trainers: Option<NonZeroU32>,
     pub trainer: TrainerRules,
     /// Where the records are, by the names that charters give them. Many files have a line `data = `, so `misnamed` must
@@ -55,7 +56,8 @@ pub struct Policy {
 pub struct StudyRules {
     /// The trainer's program and its arguments.
     pub command: Option<Vec<String>>,
-    /// Whether its trainer is never stopped between tasks, since it keeps something in memory.
+    /// Whether its trainer is never stopped between tasks, which spares it a restart. It is off because an idle trainer keeps
+    /// its GPU. Turn it on for a trainer that keeps something in memory between rounds. See `journal/one-agent.md`.
     pub keep_running: bool,
     /// These two take the place of the same keys in [`TrainerRules`].
     pub network: Option<bool>,
@@ -71,7 +73,9 @@ pub struct TrainerRules {
     /// The virtual or conda environment whose programs signed code finds first.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub environment: Option<PathBuf>,
-    /// Whether a trainer without the network may still connect to the Unix sockets of other programs.
+    /// Whether a trainer without the network may still connect to the Unix sockets of other programs. It is off because such a
+    /// program could send records out. Turn it on for a local database, or for PyTorch's data workers on an older kernel.
+    /// See `journal/bugs/trainer-escapes.md`.
     pub local_services: bool,
     pub confinement: Demand,
     /// Folders to keep from the trainer, beside the kit and the state folders. A relative path starts at the kit.

@@ -36,7 +36,8 @@ pub enum Graph {
     /// Each site masks with as few neighbours as the colluders allow.
     #[default]
     Ring,
-    /// Every site masks with every other. That is no safer, and recovery is quadratic. It is kept for comparison.
+    /// Every site masks with every other, which gives a baseline for the ring. It is off because it is no safer, and removing
+    /// the masks of 30 dropouts among 300 sites takes five times as long. Choose it only to compare. See `journal/ring.md`.
     Complete,
 }
 

@@ -24,7 +24,9 @@ pub struct Config {
     /// Has an alert say which hospital is failing, and not only why. It is off because that port asks for no credential.
     /// Turn it on where only the alliance's monitoring can reach the port. See journal/failures-by-hospital.md.
     pub monitor_names_sites: bool,
-    /// The operator's word that the disk has lost nothing. See [`wardround_replica::Config::trust_disk`].
+    /// The operator's word that the disk has lost nothing, so that a bare majority can start. It is off because a wrong word
+    /// loses saved models. Give it for one start, when a peer is gone for good. See
+    /// [`wardround_replica::Config::trust_disk`] and `journal/recovery-gate.md`.
     pub trust_disk: bool,
     /// A command that is given each new model's path, and rejects the model by failing.
     pub validate: Option<Vec<String>>,

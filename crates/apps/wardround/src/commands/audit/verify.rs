@@ -25,6 +25,7 @@ pub struct Args {
     #[arg(long, value_name = "EVIDENCE")]
     against: Vec<PathBuf>,
     /// Set aside evidence that a cluster key signed for lines after its replacement; only if you know it came from a thief
+    // It is off because such evidence may instead show that the log was rewritten. See journal/key-rotation.md.
     #[arg(long, requires = "against")]
     waive_retired_keys: bool,
 }
