@@ -14,7 +14,7 @@ import releases
 import wardround
 from alliance import NODES, SITES
 from cluster import TIMEOUT_S
-from store_alliance import STUDIES
+from store_alliance import LED, STUDIES, start_the_leads_sites
 from stored import ALLIANCES, OLD, SAMPLES, Stored, folders
 
 each_alliance = pytest.mark.parametrize("stored", ALLIANCES, indirect=True)
@@ -59,6 +59,20 @@ def test_the_nodes_and_sites_start_from_their_folders_and_finish_their_rounds(st
     for study in "sealed", "open":
         stores = folder / "backup/models", folder / "archive"
         assert releases.check_versions(releases.export(stored), study, *stores) == 4
+
+
+@pytest.mark.parametrize("stored", [name for name in ALLIANCES if name >= "0.6.0"], indirect=True)
+def test_a_leads_study_goes_on_with_its_mandate_its_code_its_revision_and_its_teams(stored):
+    stored.run(f"migrate {folders(*NODES)}")
+    stored.start_nodes()
+    start_the_leads_sites(stored)
+    wardround.Client(stored.folder / "lena").study(LED).wait(timeout_s=TIMEOUT_S)
+    saved = [line for line in stored.audit("saved") if line["study"] == LED]
+    assert {"".join(line["sites"]) for line in saved} <= {"def", "ghi", "defghi"}
+    assert len({line["code"] for line in saved}) == 1
+    releases.check_audit_logs(stored, stored.folder / "export.jsonl")
+    stored.operate("cluster backup backup")
+    assert releases.check_versions(releases.export(stored), LED, stored.folder / "backup/models") == 4
 
 
 def give_teams_by_a_revision(stored: Stored) -> None:
