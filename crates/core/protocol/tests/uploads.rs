@@ -13,7 +13,8 @@ use wardround_secagg::{Masks, Ring, RingIndex, Secrets};
 
 const STUDY: &str = "name = 'sepsis'\nmodel = 'first.safetensors'\nrounds = 1\ninvite = 3\nquorum = 3\n\
                      expected_training_s = 60\nmax_abs_update = 1.0\nmax_samples = 1000\n";
-const PRIVACY: &str = "[privacy]\nunit = 'hospital'\nepsilon = 8.0\ndelta = 1e-6\nclip = 0.1\n";
+const PRIVACY: &str =
+    "running_variances = []\n[privacy]\nunit = 'hospital'\nepsilon = 8.0\ndelta = 1e-6\nclip = 0.1\n";
 
 #[test]
 fn rows_lie_end_to_end_and_the_size_report_the_marks_and_the_metrics_are_last() {

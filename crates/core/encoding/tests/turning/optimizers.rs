@@ -23,6 +23,7 @@ struct Played {
     /// The same against the exact mean's step from the saved state.
     own_error: f64,
     /// The first of these again, over the larger of the step and the root mean square of the recent steps.
+    /// It has the state's half of the precision and the download's.
     error_in_recent: f64,
 }
 
