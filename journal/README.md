@@ -283,6 +283,7 @@ These entries have the measurements of their day, and the tuning that followed. 
 - [Fault tests that were changed](changed-tests.md)
 - [Fourteen independent checks of the promises, on real processes](promise-check.md)
 - [What release 0.3.0 changed](release-0.3.0.md)
+- [Making release 0.6.0](release-0.6.0.md)
 - [Rerunning the cases that lost data](reruns-of-lost-data.md)
 - [Tests that had been loosened, and failures that had no cause](loosened-and-unexplained.md)
 - [Who used up the open files in a long partition](open-files.md)
