@@ -2,6 +2,7 @@
 //!
 //! None of it is state that a successor would miss. All that matters is in the log or in other nodes' batches.
 
+mod absence;
 mod aggregators;
 pub mod finish;
 mod majority;
@@ -10,6 +11,7 @@ pub mod unmask;
 pub mod validate;
 pub mod watch;
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,15 +19,16 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tracing::info;
 use wardround_identity::Digest;
 use wardround_ledger::{Command, Ledger, Liveness, Outcome, Scheduler, ShareFiles};
-use wardround_protocol::{RoundId, Stage, Timing, Work};
+use wardround_protocol::{RoundId, Stage};
 
+use self::absence::Absences;
 use self::finish::Finisher;
 use self::watch::Watch;
 use crate::intake::{Intake, queue};
 use crate::log::Log;
 use crate::log::lifecycle::Lifecycle;
 use crate::peers::gossip::Gossip;
-use crate::peers::presence::{Presence, TimeToMove};
+use crate::peers::presence::Presence;
 use crate::resources::signals::StudySignals;
 use crate::store::shares::Shares;
 use crate::upkeep::reconfiguration::Reconfiguration;
@@ -141,19 +144,6 @@ impl Leader {
         }
     }
 
-    /// For a site that has got this far in a round of this age. `hold` is the study's.
-    fn time_to_move(&self, hold: Duration, quorum: u32, work: Work, round_age: Duration) -> TimeToMove {
-        let timing = self.log.timing;
-        let hold_of = |work| hold.min(Timing::LONGEST_HOLD).min(timing.hold_at_work(work, round_age));
-        TimeToMove {
-            after_a_hang_up: timing.online_after_a_hang_up(quorum),
-            from_a_silent_peer: timing.online_after_two_holds(hold_of(work), quorum),
-            // A link that fails during a poll has half of its hold to come back, on average. A site whose polls are short
-            // because it has trained is no less worth that wait.
-            grace: hold_of(Work::Training).saturating_sub(hold_of(work)) / 2,
-        }
-    }
-
     fn look(&self, ledger: &Ledger, study: Digest, scheduler: &mut Scheduler, now: Duration) -> Next {
         let mut inventories = self.gossip.inventories();
         inventories.insert(self.log.boot_id, self.intake.store.ids());
@@ -166,9 +156,13 @@ impl Leader {
         let time_to_move = timing.online_after_its_node(time_box, quorum);
         let notes = study.round().map(|round| self.presence.rounds.notes(round.id())).unwrap_or_default();
         let is_any_peer_silent = self.gossip.failures.is_any_peer_silent();
+        let weights = self.presence.weights(Some(study.digest));
+        let inclusion = f64::from(study.settings().inclusion_hundredths) / 100.0;
+        let absences = Absences { timing, time_box, quorum, inclusion, round_age: notes.age };
+        let shares = LazyCell::new(|| absence::shares(study, ledger.roster(), &weights));
         let moving = |site| {
             let mut time =
-                self.time_to_move(timing.hold(time_box, quorum), quorum, notes.work(site), notes.age);
+                absences.time_to_move(notes.work(site), || shares.get(&site).copied().unwrap_or(0.0));
             // A dead node's site may have moved to a frozen one.
             if is_any_peer_silent {
                 time.after_a_hang_up = time.after_a_hang_up.max(time.from_a_silent_peer);
@@ -180,7 +174,6 @@ impl Leader {
         let since_own_failure = Some(self.watch.unbroken_for()).filter(|&since| since < notes.age);
         let since_node_failure =
             self.gossip.failures.since_the_last().into_iter().chain(since_own_failure).min();
-        let weights = self.presence.weights(Some(study.digest));
         let liveness = Liveness {
             now,
             wall_clock: self.log.now(),
