@@ -41,7 +41,7 @@ pub struct Paced<L> {
 #[derive(Default)]
 struct Learned {
     is_quick: bool,
-    time_box: Duration,
+    patience: Duration,
     last_download_bytes: usize,
 }
 
@@ -78,7 +78,7 @@ impl Pacing {
 
 impl<L: Link> Paced<L> {
     fn begin(&self, direction: Direction) -> Transfer {
-        let Learned { is_quick, time_box, .. } = *self.study.learned.lock();
+        let Learned { is_quick, patience, .. } = *self.study.learned.lock();
         let (pacer, link, node) = (self.study.pacer.clone(), self.link.clone(), self.node);
         let pinging =
             async move { pacer.keep_pinging(node, || async { link.cluster_config().await.is_some() }).await };
@@ -86,13 +86,21 @@ impl<L: Link> Paced<L> {
             study: self.study.clone(),
             direction,
             is_urgent: is_quick,
-            patience: if is_quick { Duration::ZERO } else { time_box / TIME_BOX_PER_PATIENCE },
+            patience,
             moved: 0,
             allowed: SMALL_BYTES,
             pinging: Some(Box::pin(pinging)),
             tasks: JoinSet::new(),
         }
     }
+}
+
+/// For how long each transfer of a round on this version may be held back.
+///
+/// A study's first version is not, because people wait for it. It also has the one download of a whole model, which would
+/// outlast its patience on a thin link, and then fill that link all the same.
+fn patience(is_quick: bool, base_version: u64, time_box: Duration) -> Duration {
+    if is_quick || base_version == 0 { Duration::ZERO } else { time_box / TIME_BOX_PER_PATIENCE }
 }
 
 impl Transfer {
@@ -154,8 +162,9 @@ impl<L: Link> Link for Paced<L> {
         }
         if let Some(SiteEvent::Invited(invitation)) = site_events.events.first() {
             let learned = &mut *self.study.learned.lock();
-            (learned.is_quick, learned.time_box) =
-                (is_quick, Duration::from_millis(invitation.expected_training_ms));
+            let time_box = Duration::from_millis(invitation.expected_training_ms);
+            (learned.is_quick, learned.patience) =
+                (is_quick, patience(is_quick, invitation.base.number, time_box));
         }
         Ok(site_events)
     }
@@ -210,5 +219,17 @@ impl<L: Link> Link for Paced<L> {
     fn beside(&self, address: NodeAddress) -> Option<Self> {
         let node = address.id;
         Some(self.study.pace(self.link.beside(address)?, node))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_later_versions_of_a_study_that_is_not_quick_are_held_back() {
+        let held_s =
+            |is_quick, base_version| patience(is_quick, base_version, Duration::from_secs(90)).as_secs();
+        assert_eq!([held_s(false, 0), held_s(false, 1), held_s(true, 1)], [0, 9, 0]);
     }
 }
