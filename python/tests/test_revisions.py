@@ -155,6 +155,31 @@ def test_a_restored_study_goes_on_only_under_the_latest_revision(scripted, is_in
     scripted.verify()
 
 
+def test_after_a_restore_a_newcomer_joins_only_by_a_revision_that_names_the_hospitals_outside(scripted):
+    """A study that the restore has lost may have made them its mates."""
+    start(scripted, listed=3)
+    scripted.operate("cluster backup backup")
+    sites = scripted.sites[:4]
+    scripted.sign_revision(sites=sites, invite=4)
+    scripted.operate("study revise charter.json")
+    scripted.approve(*sites)
+    scripted.start_agents("s3")
+    wait_until_all_have_approved(scripted)
+    next_version(scripted, 4)
+
+    scripted.end("s3")
+    scripted.restore()
+    refusal = scripted.attempt("study revise charter.json --kit operator").stderr
+    assert "could expose s4,s5," in refusal and "--renew-teams" in refusal
+    scripted.renew_teams(sites)
+    scripted.start_agents("s3")
+    scripted.waive()
+    scripted.advance_after_restore(1, sites)
+    assert scripted.audit("revised")[-1]["exposed"] == ["s3", "s4", "s5"]
+    assert scripted.audit("saved")[-1]["sites"] == sites
+    scripted.verify()
+
+
 def test_an_agent_never_goes_back_to_an_earlier_charter(scripted):
     """The backup is from before the revision, and the root waives under the first charter."""
     start(scripted, listed=3)

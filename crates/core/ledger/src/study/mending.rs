@@ -73,7 +73,10 @@ impl Study {
         let returning = BTreeSet::from_iter(returning.flat_map(Team::sites).cloned());
         let loses_a_team = !returning.is_empty() || self.starts_with_a_former_site(new);
         exposed.extend(returning.iter().cloned());
-        let adds_a_site = weights.keys().any(|site| self.teams_to_mend().team_of(site).is_none());
+        // Newcomers count before they have approved, so that a revision which names too few is refused when it is given.
+        let to_weigh = self.sites_to_weigh(proposal, roster);
+        let adds_a_site =
+            weights.keys().chain(&to_weigh).any(|site| self.teams_to_mend().team_of(site).is_none());
         let gives_teams = revision.renews_teams || adds_a_site && !self.teams_to_mend().is_empty();
         if gives_teams && (loses_a_team || self.may_have_lost_teams(roster)) {
             exposed.extend(self.unexposed_sites_without_a_team(roster));
@@ -95,7 +98,7 @@ impl Study {
         if !unnamed.is_empty() {
             change = Err(Obstacle::Unnamed(unnamed.join(",")));
         }
-        let mut awaited = &exposed | &self.sites_to_weigh(proposal, roster);
+        let mut awaited = &exposed | &to_weigh;
         awaited
             .retain(|it| new.members.has_site(it) && !is_shut_out(it) && !proposal.consents.contains_key(it));
         Outlook {
