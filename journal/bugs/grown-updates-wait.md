@@ -2,7 +2,7 @@
 
 **This bug is open.** It is what is left of [the wait for fixed bounds](fixed-bounds-wait.md) (K58).
 
-**How it shows.** A sum that clipped an outlier is opened and lost. In the retries all sites' updates exceed the bound, and every round is repeated as `bounds_fixed` until the root signs a waiver for all sites.
+**How it shows.** A sum that clipped an outlier is opened and lost. In the retries all sites' updates exceed the bound, and every round is repeated as `bounds_fixed` until the root signs a revision that exposes the sites of that sum. The rest of this entry has the waiver of release 0.5.0 in its place.
 
 Since [the bound became tight](one-site-reverses-the-step.md), a fourfold growth is enough, at all sites or at one more than the charter tolerates.
 

@@ -1,6 +1,6 @@
 # A sum that is only just balanced is still nearly its heaviest site's update
 
-**This bug is open.** It is what is left of [a sum that was one site's update](one-site-sum.md) (K34).
+**This bug is open.** It is what is left of [a sum that was one site's update](one-site-sum.md) (K34). The rule of nine tenths now holds for each team, whose sum shows when it is absent. The cap on weights no longer falls by itself, as it did in what follows.
 
 **How it shows.** Weights of 80 and six times 2 pass the rule of nine tenths. If the updates are unrelated, the step has a cosine of 0.998 with the heavy site's. The same limit holds for [combinations of sums](../one-gate.md), in which colluders also count as sites that hide.
 Combinations beyond the search's limit are not weighed, and sites do not remember the cap.

@@ -4,7 +4,7 @@
 
 **How it shows.** An independent review found it. Three of four sites moved the model by 1e-7, and the fourth by 1e-3. Another hospital read that site's update from the first version, with a cosine of 1.000000.
 
-**The cause.** Any update that is not zero counts as a move. The default bound leaves an outlier 45 times as large as the others, which is still most of the sum.
+**The cause.** Any update that is not zero counts as a move. The default bound leaves an outlier about five times as large as the others, or 45 times in release 0.5.0, which is still most of the sum.
 
 **What was considered.** The size histograms show such a round before its sum is opened, so the leader could abort it. But one site could then stop every round by sending a large update, and the masks hide which site that is.
 

@@ -1,6 +1,6 @@
 # An upgrade stops every node, and cannot be undone
 
-**This bug is open.**
+**This bug is open** for a release that raises the protocol or the format, as 0.6.0 does. Builds with the same protocol and format can [replace each other in turn](../../docs/upgrading.md), and go back. The rest of this entry is about the step from 0.4.0 to 0.5.0.
 
 **Who found it.** The independent list of release 0.4.0's promises, which compared them with those of 0.3.0 (K88).
 

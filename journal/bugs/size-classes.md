@@ -1,6 +1,6 @@
 # Two attempts at a round show the nodes one site's size class
 
-**This bug is open.**
+**This bug is open.** With teams, the difference is the reports of a whole team, and nobody knows whose each is. The rest of this entry is from before teams, and holds for teams of one.
 
 **How it shows.** An independent review recorded it (K32). A round is repeated after its size reports were opened, and one site drops out in between. The difference between the two sums is that site's report: the size of its update, to half an octave. Release 0.3.0 also showed the size of each large tensor, which is no longer reported.
 

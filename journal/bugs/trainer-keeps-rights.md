@@ -1,6 +1,6 @@
 # A confined trainer keeps the network, its user's other rights and copies of the kit
 
-**This bug is open.**
+**This bug is open.** [Signed code](../../docs/signed-code.md) has no network by default, and can only read its records. The rest holds for it too.
 
 **How it shows.** An independent review listed it from reading (K49). With no policy file, a trainer sends bytes to a listener that the test has opened. Even with `network = false`, it reads the site's key from a copy of the kit, and changes a script that its user runs later.
 

@@ -12,6 +12,6 @@ The disks hold the masked batches and the released shares, so that a new leader 
 **Why no design keeps every unsaved sum off the disks.** Let C be down, while A and B make a version. Once it is saved, it must outlast the loss of either disk, so each of the two must give the model by itself. One of them, say A's, is the first to do so. At that moment A's disk is taken away, B loses power, and the sites go offline for good. B and C cannot make that model, so it is never saved, and A's disk gives it.
 Keeping the shares in memory until the verdict would only narrow this to faults. It would also abort every round whose nodes restart during the validation, and each such abort costs a second sum on one model.
 
-**What limits it.** The sum has at least a quorum of sites, as a saved one does, and [the threat model](../../docs/threat-model.md#stolen-and-restored-machines) lists it. The retry rule treats it as opened, so the copy and the next version do not isolate a site unless the root has waived that rule.
+**What limits it.** The sum has at least a quorum of sites, as a saved one does, and [the threat model](../../docs/threat-model.md#stolen-and-restored-machines) lists it. It is over whole teams, so the copy and the next version do not isolate a site, unless the study has teams of one.
 
 **The test.** `test_a_copy_of_a_replicas_disk_does_not_give_a_sum_that_is_never_saved` in [`test_open_nodes.py`](../../python/tests/test_open_nodes.py).
