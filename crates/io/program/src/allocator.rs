@@ -1,4 +1,4 @@
-//! The system's allocator for small blocks, and huge pages that are used again for large ones.
+//! The system's allocator for small blocks, and huge pages for the others. Those of large blocks are used again.
 //!
 //! Every round fills several buffers of a model's size, on sites and nodes alike. The kernel must clear and map each
 //! fresh page, which can cost more than hashing it. So a node keeps a large block that is freed as a *spare* for the next.
@@ -21,24 +21,6 @@ pub fn keep_spares() {
     KEEPS_SPARES.store(true, Relaxed);
 }
 
-/// Zeros in as many huge pages as take little more memory than the values.
-pub fn zeros_in_huge_pages<T: Copy + Default>(len: usize) -> Vec<T> {
-    // A long enough capacity gets a mapping of its own, in which only the pages that are written take memory.
-    let bytes = len * size_of::<T>();
-    let wastes_little = bytes.next_multiple_of(HUGE_PAGE_BYTES) - bytes < bytes / 8;
-    let mut zeros =
-        vec![T::default(); if wastes_little { len.max(LARGE_BYTES / size_of::<T>()) } else { len }];
-    zeros.truncate(len);
-    let start = zeros.as_mut_ptr().cast::<u8>();
-    let skipped = start.align_offset(HUGE_PAGE_BYTES).min(bytes);
-    let whole_pages = (bytes - skipped) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
-    if whole_pages > 0 {
-        // SAFETY: the pages lie within the block, and the advice changes no contents.
-        _ = unsafe { madvise(start.add(skipped).cast(), whole_pages, Advice::LinuxHugepage) };
-    }
-    zeros
-}
-
 /// Limits the freed memory that glibc keeps. By itself glibc keeps freed blocks of up to 32 MiB, in eight heaps for
 /// each core, so a process with many threads grows to many times what it uses. Call it before any thread starts.
 pub(crate) fn limit_hoarding() {
@@ -53,9 +35,12 @@ pub(crate) fn limit_hoarding() {
     }
 }
 
-/// The size from which a block has a mapping of its own.
+/// The size from which a block has a mapping of its own. The system's allocator would give a freed one back to the kernel,
+/// and the next would cost a fault for every small page.
+const MAPPED_BYTES: usize = HUGE_PAGE_BYTES - HUGE_PAGE_BYTES / 16;
+/// The size from which a freed block can be a spare.
 const LARGE_BYTES: usize = 8 << 20;
-/// Mappings are whole multiples of this, which is the usual size of a huge page.
+/// The usual size of a huge page.
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// The smallest page of any machine. A mapping is aligned at least to this.
 const PAGE_BYTES: usize = 4 << 10;
@@ -73,7 +58,7 @@ struct Mapping {
     len: usize,
 }
 
-// SAFETY: small blocks go to `System` unchanged. A large block is the start of a mapping that is at least as long and as
+// SAFETY: small blocks go to `System` unchanged. Any other is the start of a mapping that is at least as long and as
 // aligned, and that is given to nobody else until the block is freed. The layout tells the two kinds apart.
 unsafe impl GlobalAlloc for HugePages {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
@@ -94,7 +79,9 @@ unsafe impl GlobalAlloc for HugePages {
         match (mapped_len(layout), mapped_len(new)) {
             (None, None) => unsafe { System.realloc(block, layout, size) },
             (Some(len), Some(new_len)) => {
-                SPARES.shed(new_len.saturating_sub(len));
+                if new_len >= LARGE_BYTES {
+                    SPARES.shed(new_len.saturating_sub(if len >= LARGE_BYTES { len } else { 0 }));
+                }
                 let mut mapping = Mapping { start: block, len };
                 let (is_resized, start) = (mapping.resize(new_len), mapping.into_block());
                 if is_resized { start } else { null_mut() }
@@ -113,17 +100,28 @@ unsafe impl GlobalAlloc for HugePages {
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         match mapped_len(layout) {
-            Some(len) if KEEPS_SPARES.load(Relaxed) => SPARES.keep(Mapping { start: block, len }),
+            Some(len) if len >= LARGE_BYTES && KEEPS_SPARES.load(Relaxed) => {
+                SPARES.keep(Mapping { start: block, len })
+            }
             Some(len) => drop(Mapping { start: block, len }),
             None => unsafe { System.dealloc(block, layout) },
         }
     }
 }
 
-/// The length of a large block's mapping, or `None` if the block is left to the system's allocator.
+/// The length of a block's mapping, or `None` if the block is left to the system's allocator.
 fn mapped_len(layout: Layout) -> Option<usize> {
-    let is_large = layout.size() >= LARGE_BYTES && layout.align() <= PAGE_BYTES;
-    is_large.then(|| layout.size().next_multiple_of(HUGE_PAGE_BYTES))
+    let size = layout.size();
+    if size < MAPPED_BYTES || layout.align() > PAGE_BYTES {
+        return None;
+    }
+    // A huge page takes all its memory at the first touch, so a block that would waste much of one ends in small pages.
+    let whole = size.next_multiple_of(HUGE_PAGE_BYTES);
+    Some(if size >= LARGE_BYTES || whole - size < size / 8 {
+        whole
+    } else {
+        size.next_multiple_of(PAGE_BYTES)
+    })
 }
 
 impl Spares {
@@ -141,6 +139,9 @@ impl Spares {
 
     /// The spare that is nearest in length, made exactly that long. If it must grow, others are freed to make up for it.
     fn take(&self, len: usize) -> Option<Mapping> {
+        if len < LARGE_BYTES {
+            return None;
+        }
         let mut spare = self.take_nearest(len)?;
         self.shed(len.saturating_sub(spare.len));
         spare.resize(len).then_some(spare)
@@ -174,12 +175,15 @@ impl Mapping {
     /// Pages of zeros. Many distributions give huge pages only to programs that ask.
     fn fresh(len: usize) -> Option<Self> {
         let access = ProtFlags::READ | ProtFlags::WRITE;
+        // Linux begins a mapping at a huge page's boundary only if its length is a whole number of them.
+        let whole = len.next_multiple_of(HUGE_PAGE_BYTES);
         // SAFETY: the kernel chooses the address, so nothing is replaced. The advice changes no contents.
-        unsafe {
-            let start = mmap_anonymous(null_mut(), len, access, MapFlags::PRIVATE).ok()?;
-            _ = madvise(start, len, Advice::LinuxHugepage);
-            Some(Self { start: start.cast(), len })
-        }
+        let mut mapping = unsafe {
+            let start = mmap_anonymous(null_mut(), whole, access, MapFlags::PRIVATE).ok()?;
+            _ = madvise(start, whole, Advice::LinuxHugepage);
+            Self { start: start.cast(), len: whole }
+        };
+        (whole == len || mapping.resize(len)).then_some(mapping)
     }
 
     /// Keeps the contents, but may move them. If it fails, the mapping is as it was.
@@ -216,7 +220,7 @@ mod tests {
     #[test]
     fn a_zeroed_block_shows_nothing_of_an_earlier_one() {
         keep_spares();
-        for mib in [20, 20, 9, 31] {
+        for mib in [20, 20, 9, 2, 3, 31] {
             let mut block = vec![0u8; mib * MIB + 1];
             assert!(block.iter().all(|byte| *byte == 0));
             std::hint::black_box(&mut block).fill(0xff);
@@ -226,7 +230,7 @@ mod tests {
     #[test]
     fn a_block_keeps_its_contents_as_it_grows_and_shrinks_across_both_kinds() {
         let mut block = Vec::new();
-        for mib in [1, 3, 9, 10, 40, 12, 2] {
+        for mib in [1, 2, 3, 9, 10, 40, 12, 5, 1] {
             block.truncate(mib * MIB / 4);
             block.reserve_exact(mib * MIB / 4 - block.len());
             block.extend(block.len() as u32..(mib * MIB / 4) as u32);
