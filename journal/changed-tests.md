@@ -2267,3 +2267,8 @@ Beyond the design, the manual now admits two more things about large tensors. Th
 | `a_mean_that_suddenly_…`, `an_optimizer_with_a_state_costs_…` | Stricter: a 300-fold fall under three optimizers, from a 90-fold one under FedAvgM. That takes 22 bits, from 21. |
 | `a_blurred_tensor_keeps_its_limit_…` | Its mechanism is gone. Its replacement demands twice the limit and no bias. |
 | `the_same_inputs_give_the_same_bits_…` | A new digest, since the limits of the low size classes are tighter. |
+## A limit on tensors
+
+| Old test | Its replacement | Why |
+|---|---|---|
+| The two tests of many tensors in `test_open_memory.py`, expected failures with 250,000 tensors | The same bounds as ordinary tests, with 50,000 tensors and longer names. `first_model.rs` checks that one more is refused. | [Signing refuses more](bugs/many-tensors.md). |

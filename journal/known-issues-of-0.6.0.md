@@ -85,7 +85,7 @@ Several kept tests still accept `changing_sites`, among them those of `size-clas
 | [trainer-escapes](bugs/trainer-escapes.md) | Kept | It takes a hostile trainer and an old kernel. The review did not judge it. |
 | [memory-grows](bugs/memory-grows.md) | Kept | The review calls it no bug, but every study meets it. Its line now gives the size. |
 | [noise-needs-memory](bugs/noise-needs-memory.md) | Kept | The review calls the promise wrong. Plain use hits it, and its line now gives both figures. |
-| [many-tensors](bugs/many-tensors.md) | Kept | Plain use can hit it. |
+| [many-tensors](bugs/many-tensors.md) | Fixed | Signing refuses over 50,000 tensors. |
 | [no-rolling-upgrade](bugs/no-rolling-upgrade.md) | Kept | The review would delete the promise. Every upgrade to another protocol meets it, which its line now says. |
 | [revoked-after-the-opening](bugs/revoked-after-the-opening.md) | Kept | The review calls it no bug, but plain use can hit it. Its line is plainer. |
 | [series-agents-swap-runs](bugs/series-agents-swap-runs.md) | Fixed | An agent without the run's local tensors withdraws. |

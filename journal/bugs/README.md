@@ -440,6 +440,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A revision does not name a site that was its newcomers' mate in a later study](teams-of-another-study.md)
 - [Once all nodes have restarted, `status` forgets why an agent has exited](cause-is-forgotten.md)
 - [Signed code could change the records that it was given](signed-code-changes-records.md)
+- [Many tensors took agents and nodes past their bounds on memory](many-tensors.md)
 
 ## Limits that are outside the promises
 
@@ -496,7 +497,6 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [Colluders cost one round each](colluders-cost-rounds.md)
 - [During validation, a replica's disk holds a sum that may never be saved](unsaved-sum-on-disk.md)
 - [If all updates grow after a lost sum that clipped a site, the study waits for the root](grown-updates-wait.md)
-- [Many tensors take agents and nodes past their bounds on memory](many-tensors.md)
 - [One hostile site can have rounds repeated, or make uploads far longer](repeats-on-purpose.md)
 - [Poison of an ordinary size is counted](ordinary-poison.md)
 - [Rare stalls of a majority that runs](rare-stalls-of-replicas.md)

@@ -1,8 +1,6 @@
-# Many tensors take agents and nodes past their bounds on memory
+# Many tensors took agents and nodes past their bounds on memory
 
-**This bug is open.**
-
-**How it shows.** An independent stress test found it (H1). With a million parameters in 250,000 tensors, an agent took 855 MiB against a bound of 197, and a node 1,937 against 998. The same parameters in 250 tensors took 63 and 88 MiB.
+**How it showed.** An independent stress test found it (H1). With a million parameters in 250,000 tensors, an agent took 855 MiB against a bound of 197, and a node 1,937 against 998. The same parameters in 250 tensors took 63 and 88 MiB.
 
 **The cause.** Nothing budgets what a tensor costs. In a profile of the heap, a leader held 3.3 kB for each tensor at its peak, and an agent 1.9 kB. The largest part was the library's parser of the header, with 830 bytes. Several copies of the list of tensors came next, with 90 to 200 bytes each. The process takes about twice its live memory, since the freed blocks are small and lie in several heaps.
 
@@ -28,4 +26,7 @@ So a bound that ignores the number of tensors needs all those lists on disk, or 
 
 **A node now keeps one parsed header** for all versions of a study, [for the sake of time](../nodes-passes.md#the-other-paths). With 40,000 tensors its peak fell from 264 to 223 MB in one run each. That does not bound it.
 
-**The tests.** `test_with_many_tensors_an_agent_keeps_to_200_mb_and_6_bytes_for_each_parameter` and `test_with_many_tensors_a_node_keeps_to_its_memory_for_a_study_and_its_downloads` in [`test_open_memory.py`](../../python/tests/test_open_memory.py).
+**The fix is a limit.** Signing refuses a model of over 50,000 tensors, frozen ones included. The models that we have tried have a few hundred. With 50,000 tensors whose names had about 48 bytes, three versions took the agents to 128 to 146 MiB and the nodes to 115 to 182, in one run of a release build.
+Stating a cost for each tensor would have refused nothing, but every hospital would have had to count tensors. A study that an earlier release signed with more goes on, and needs about 1 kB for each further tensor at an agent, and 2 kB at a node. Names that are far longer than these take more too.
+
+**The tests.** `a_model_of_over_50_000_tensors_is_not_signed_even_if_most_are_frozen`, and at the limit `test_with_many_tensors_an_agent_keeps_to_200_mb_and_6_bytes_for_each_parameter` and `test_with_many_tensors_a_node_keeps_to_its_memory_for_a_study_and_its_downloads` in [`test_open_memory.py`](../../python/tests/test_open_memory.py).

@@ -1,4 +1,4 @@
-"""Open bugs by which a program passes its bound on memory. `journal/bugs/NAME.md` has the cause of each."""
+"""The programs' bounds on memory. `journal/bugs/NAME.md` has the cause of each that is not kept."""
 
 import re
 from pathlib import Path
@@ -11,7 +11,8 @@ from scripted import Scripted
 from test_privacy import HOSPITAL
 
 MB = 10**6
-TENSORS = 250_000
+# The most that can be signed.
+TENSORS = 50_000
 
 TRAINER = """
 import os, numpy as np, wardround
@@ -37,22 +38,21 @@ def many_tensors(tmp_path_factory):
     with Scripted(tmp_path_factory.mktemp("many_tensors")) as scripted:
         scripted.open()
         scripted.write("train.py", TRAINER)
-        scripted.play(1, {f"t{number}": np.zeros(4, np.float32) for number in range(TENSORS)})
+        names = (f"model.layers.{number}.mlp.down_proj.weight" for number in range(TENSORS))
+        scripted.play(1, {name: np.zeros(4, np.float32) for name in names})
         yield scripted
 
 
-@known_issue("many-tensors")
 def test_with_many_tensors_an_agent_keeps_to_200_mb_and_6_bytes_for_each_parameter(many_tensors):
     bound = 200 * MB + 6 * 4 * TENSORS
     most = agents_peak(many_tensors)
-    promise(most <= bound, f"an agent took {most // MB} MB")
+    assert most <= bound, f"an agent took {most // MB} MB"
 
 
-@known_issue("many-tensors")
 def test_with_many_tensors_a_node_keeps_to_its_memory_for_a_study_and_its_downloads(many_tensors):
     """Those are 150 and 48 MiB. Another 50 are for the program itself and these small uploads."""
     most = max(peak(many_tensors, f"node-{node}") for node in many_tensors.ports) >> 20
-    promise(most <= 150 + 48 + 50, f"a node took {most} MiB")
+    assert most <= 150 + 48 + 50, f"a node took {most} MiB"
 
 
 @known_issue("noise-needs-memory")

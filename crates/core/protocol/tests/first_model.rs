@@ -422,3 +422,14 @@ fn a_revision_keeps_the_factor_for_outliers_and_adds_no_optimizer_to_tensors_of_
     assert!(revise("optimizer.learning_rate = 0.5").unwrap_err().contains("buffers = "));
     assert!(revise("optimizer.learning_rate = 0.5\nbuffers = []").is_ok());
 }
+
+#[test]
+fn a_model_of_over_50_000_tensors_is_not_signed_even_if_most_are_frozen() {
+    let (folder, names) =
+        (tempfile::tempdir().unwrap(), Vec::from_iter((0..=50_000).map(|it| format!("t{it}"))));
+    fs::write(folder.path().join("many"), model(&Vec::from_iter(names.iter().map(String::as_str)))).unwrap();
+    let error = first_model(folder.path(), "many", "trainable = ['t0']").unwrap_err();
+    assert!(error.contains("has 50001 tensors, and at most 50000"), "{error}");
+    let file = StudyFile::load(&folder.path().join("study.toml")).unwrap();
+    assert!(file.define_as_signed(Time(0)).is_ok(), "what an earlier release signed can still be started");
+}

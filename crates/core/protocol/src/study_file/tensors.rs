@@ -11,12 +11,19 @@ use super::{Definition, StudyFile};
 /// A hospital must be able to read them all before it approves.
 const MAX_PATTERNS: usize = 100;
 
+/// Each tensor takes an agent about 2 kB and a leader about 3, so more would take them past their bounds on memory.
+const MAX_TENSORS: usize = 50_000;
+
 #[derive(Debug, thiserror::Error)]
 pub enum BadTensors {
     #[error(
         "trainable, frozen, local and blur have over {MAX_PATTERNS} patterns; use `*` to match many tensors"
     )]
     TooManyPatterns,
+    #[error(
+        "the first model has {0} tensors, and at most {MAX_TENSORS} are allowed; join small ones into larger ones"
+    )]
+    TooManyTensors(usize),
     #[error(
         "in trainable, frozen or local, `{0}` matches no tensor of the first model; correct it or remove it \
          (a pattern must match a whole name, and `*` matches any text)"
@@ -109,6 +116,10 @@ impl StudyFile {
     /// The checks of the first model that only a new charter must pass.
     pub(super) fn check_new_tensors(&self, study: &Definition) -> Result<(), BadTensors> {
         let Definition { charter, first_model, .. } = study;
+        let count = first_model.layout().tensors().len();
+        if count > MAX_TENSORS {
+            return Err(BadTensors::TooManyTensors(count));
+        }
         if self.trains() && self.trainable.as_ref().is_some_and(Vec::is_empty) {
             return Err(BadTensors::NothingTrainable);
         }
