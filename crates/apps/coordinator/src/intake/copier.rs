@@ -11,10 +11,9 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tracing::debug;
 use wardround_ledger::NodeId;
 use wardround_protocol::OFFER_HOLD;
@@ -32,6 +31,8 @@ use crate::store::copies::next_replicas;
 
 /// The most chunks of an upload that are copied in one turn.
 const CHUNKS_PER_TURN: usize = 64;
+/// A copy that runs faster than this needs no turn. Its link has room, and it is one connection's threads that set the pace.
+const FAST_BYTES_PER_S: f64 = 150e6;
 
 #[derive(Clone)]
 pub struct Copier {
@@ -177,6 +178,7 @@ impl Copier {
         let turns = self.turns.lock().entry(peer.id).or_default().of(blob.round.study);
         blob.until_longer_than(0).await;
         let mut has = transfer::push(peer, label, blob, 0..0).await?.chunks;
+        let mut is_fast = false;
         loop {
             note(has);
             blob.until_longer_than(has).await;
@@ -185,14 +187,17 @@ impl Copier {
                 let is_wanted =
                     if is_stored { slot.copied.lock().is_some() } else { slot.proven().is_none() };
                 let chunks = has..blob.spool.chunks().min(has + CHUNKS_PER_TURN);
-                OptionFuture::from(
-                    (is_wanted && !chunks.is_empty()).then(|| transfer::push(peer, label, blob, chunks)),
-                )
-                .await
+                if !is_wanted || chunks.is_empty() {
+                    return None;
+                }
+                let (began, bytes) = (Instant::now(), transfer::len_of(blob, chunks.clone()) as f64);
+                let copied = transfer::push(peer, label, blob, chunks).await;
+                Some((copied, bytes > FAST_BYTES_PER_S * began.elapsed().as_secs_f64()))
             };
-            let pushed = if self.lifecycle.is_leaving() { pushing.await } else { turns.then(pushing).await };
-            let Some(copied) = pushed else { return Ok(()) };
-            has = copied?.chunks;
+            let skips_turn = is_fast || self.lifecycle.is_leaving();
+            let pushed = if skips_turn { pushing.await } else { turns.then(pushing).await };
+            let Some((copied, was_fast)) = pushed else { return Ok(()) };
+            (has, is_fast) = (copied?.chunks, was_fast);
             if !is_stored {
                 _ = timeout(self.log.timing.suspicion(), self.lifecycle.until_leaving()).await;
             }
