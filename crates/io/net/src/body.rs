@@ -4,10 +4,18 @@ use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
 use http_body_util::BodyExt;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
 use crate::LongBody;
+use crate::threads::BETWEEN_NODES;
+
+/// How many pieces of a node's body may wait for its handler. Each has up to half a megabyte.
+const PIECES_AHEAD: usize = 4;
 
 /// The least that a sender must keep up. Only time spent waiting for the sender counts against it.
 #[derive(Debug, Clone, Copy)]
@@ -82,6 +90,39 @@ impl PacedBody {
         Ok(Some(piece))
     }
 
+    /// All the pieces. They end after an error.
+    pub fn into_pieces(self) -> BoxStream<'static, Result<Bytes, BodyError>> {
+        stream::try_unfold(self, async |mut body| Ok(body.next().await?.map(|piece| (piece, body)))).boxed()
+    }
+
+    /// The same for a long body from another node. Its handler runs on other threads than its connection, and each would
+    /// have to wake the other for every piece. So a few pieces are read ahead on the connection's threads.
+    pub fn read_ahead(self) -> BoxStream<'static, Result<Bytes, BodyError>> {
+        let mut pieces = self.into_pieces();
+        if wardround_threads::is_simulated() {
+            return pieces;
+        }
+        let ((sender, receiver), mut reader) = (mpsc::channel(PIECES_AHEAD), JoinSet::new());
+        let read = async move {
+            // The end is sent too, so that a reader which has died cannot pass for it.
+            while let Ok(place) = sender.reserve().await {
+                let piece = pieces.try_next().await;
+                let is_last = !matches!(piece, Ok(Some(_)));
+                place.send(piece);
+                if is_last {
+                    break;
+                }
+            }
+        };
+        reader.spawn_on(read, &BETWEEN_NODES.handle());
+        stream::try_unfold((receiver, reader), async |(mut receiver, reader)| {
+            let piece = receiver.recv().await.ok_or(BodyError::Broken)??;
+            Ok(piece.map(|piece| (piece, (receiver, reader))))
+        })
+        .fuse()
+        .boxed()
+    }
+
     fn note_left(&self, bytes: usize) {
         if let Some(long_body) = &self.long_body {
             long_body.note_left(bytes);
@@ -106,8 +147,6 @@ impl Drop for PacedBody {
 
 #[cfg(test)]
 mod tests {
-    use futures::{StreamExt, stream};
-
     use super::*;
 
     /// One piece a second, of these sizes.
@@ -122,6 +161,17 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_slow_steady_body_may_take_many_times_the_slack() {
         assert_eq!(read(std::iter::repeat_n(2048, 512)).await, Ok(1 << 20));
+    }
+
+    #[tokio::test]
+    async fn a_body_that_is_read_ahead_keeps_its_order_and_its_limit() {
+        let read = |max_bytes| {
+            let pieces = stream::iter((0..100).map(|byte| Ok::<_, std::io::Error>(vec![byte])));
+            let body = PacedBody::new(Body::from_stream(pieces), max_bytes, Pace::default());
+            body.read_ahead().map_ok(Vec::from).try_concat()
+        };
+        assert_eq!(read(100).await, Ok(Vec::from_iter(0..100)));
+        assert_eq!(read(99).await, Err(BodyError::TooLarge { max_bytes: 99 }));
     }
 
     #[tokio::test(start_paused = true)]

@@ -20,7 +20,7 @@ use super::download::respond;
 use super::failure::{Failure, Reply};
 use super::peer::{discard, promise};
 use crate::intake::Intake;
-use crate::peers::chunk_transfer::{Reader, pieces_of};
+use crate::peers::chunk_transfer::{Reader, pieces_from_a_replica};
 use crate::peers::{Copied, CopyLabel, WantedBytes, WantedChunks, WantedSum};
 use crate::resources::pieces::place_of;
 use crate::store::batches::transfer;
@@ -100,7 +100,7 @@ pub async fn keep_copy(State(intake): State<Arc<Intake>>, call: Call, body: Body
     if label.first > blob.spool.chunks() {
         discard(body, len).await?;
     } else {
-        let mut rest = Reader::new(pieces_of(call.body_of_length(body, len)));
+        let mut rest = Reader::new(pieces_from_a_replica(call.body_of_length(body, len)));
         received = transfer::receive(&blob, label.first, &mut rest).await;
         // The sender hears the answer only once it has sent everything.
         rest.skip_all().await?;

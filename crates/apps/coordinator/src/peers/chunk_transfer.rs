@@ -70,10 +70,12 @@ pub fn chunking(len: u64) -> Result<Chunking, wardround_chunks::Error> {
 }
 
 pub fn pieces_of(body: PacedBody) -> Pieces {
-    let next = async |mut body: PacedBody| {
-        Ok(body.next().await.map_err(io::Error::other)?.map(|piece| (piece, body)))
-    };
-    stream::try_unfold(body, next).boxed()
+    body.into_pieces().map_err(io::Error::other).boxed()
+}
+
+/// The same, faster and with a few megabytes of memory. Only a replica's body is worth those.
+pub fn pieces_from_a_replica(body: PacedBody) -> Pieces {
+    body.read_ahead().map_err(io::Error::other).boxed()
 }
 
 pub fn is_small(chunking: Chunking) -> bool {
