@@ -4,6 +4,7 @@
 //! its bound and its cohort. The work does not depend on the values, since the coordinator can time it.
 
 use std::ops::Range;
+use std::sync::Mutex;
 
 use multiversion::multiversion;
 use rayon::prelude::*;
@@ -80,13 +81,21 @@ impl Turned {
                 Floats::Double(values) => places.extend(split(values, own).map(Place::Double)),
             }
         }
-        let turn = |scratch: &mut Scratch, (index, place)| match place {
-            Place::Single(values) => job.turn(index, values, scratch),
-            Place::Double(values) => job.turn(index, values, scratch),
+        // New room for each piece would take twice as much fresh memory as the update has.
+        let spares = Mutex::new(Vec::<Scratch>::new());
+        let spares = || spares.lock().expect("nothing panics under this lock");
+        let turn = |(index, place)| {
+            let mut scratch = spares().pop().unwrap_or_default();
+            let measure = match place {
+                Place::Single(values) => job.turn(index, values, &mut scratch),
+                Place::Double(values) => job.turn(index, values, &mut scratch),
+            };
+            spares().push(scratch);
+            measure
         };
         let measures = match places.len() {
             0 => Vec::new(),
-            _ => places.into_par_iter().enumerate().map_init(Scratch::default, turn).collect(),
+            _ => places.into_par_iter().enumerate().map(turn).collect(),
         };
         Self { tensors, measures }
     }
