@@ -10,7 +10,7 @@ use std::time::Duration;
 use std::{fmt, iter};
 
 use bytes::Bytes;
-use futures::stream;
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -323,20 +323,21 @@ impl Node {
         progress: impl Fn(u64) + Send + 'static,
     ) -> Result<(), Error> {
         const PIECE_BYTES: u64 = 256 << 10;
+        const PIECES_AHEAD: usize = 4;
         // This is the study's encoding, with the model read as it goes out.
-        let model = study.first_model.clone();
+        let model = Arc::new(study.first_model.clone());
         let terms = codec::encode(&(&study.charter, &study.settings, model.size()));
-        let pieces = (0..model.size()).step_by(PIECE_BYTES as usize).map(move |sent| {
+        let reads = stream::iter((0..model.size()).step_by(PIECE_BYTES as usize)).map(move |sent| {
             progress(sent);
-            let mut piece = vec![0; PIECE_BYTES.min(model.size() - sent) as usize];
-            model.read_at(sent, &mut piece).map(|()| piece)
+            let model = model.clone();
+            wardround_net::blocking(move || {
+                let mut piece = vec![0; PIECE_BYTES.min(model.size() - sent) as usize];
+                model.read_at(sent, &mut piece).map(|()| piece)
+            })
         });
-        let pieces = iter::once(Ok(terms)).chain(pieces);
+        let pieces = stream::iter([Ok(terms)]).chain(reads.buffered(PIECES_AHEAD));
         let act = Act::StartStudy { charter: study.charter.body.digest(), settings: study.settings.clone() };
-        let request = self
-            .ordering(route::STUDY, rand::random(), act)
-            .await?
-            .body(Body::wrap_stream(stream::iter(pieces)));
+        let request = self.ordering(route::STUDY, rand::random(), act).await?.body(Body::wrap_stream(pieces));
         let reply = self.start_patiently(request, self.time_to_act()).await?;
         codec::decode(&reply.whole().await?).map_err(|error| self.unavailable(error))
     }
