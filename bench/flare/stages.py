@@ -14,8 +14,10 @@ from processes import Processes
 from systems import Played, play_wardround
 from work import Work
 
+MADE = "a majority has made the version"
 # Each stage, with the words of the line that ends it.
 STAGES = {
+    "download": "the site has the model",
     "to the trainer": "has a task",
     "train": "has trained",
     "submit": "has submitted",
@@ -24,7 +26,7 @@ STAGES = {
     "rest of the upload": "has arrived",
     "verify, store": "the update was accepted",
     "unmask, check": "has been checked and judged",
-    "step, write": "a majority has made the version",
+    "step, write": MADE,
 }
 
 
@@ -38,7 +40,10 @@ def main() -> None:
 
     def play(work: Work, processes: Processes) -> Played:
         played = play_wardround(options.program.resolve(), work, processes, "timed_trainer.py")
-        rounds.extend(stage_times_s(Path(work.folder)))
+        events = events_in(Path(work.folder))
+        rounds.extend(stage_times_s(events))
+        invited, made = (min(at for at, what in events if it in what) for it in ("invited; training", MADE))
+        print(f"version 1: {made - invited:.2f}", end="; ")
         return played
 
     parameters, sites, timed_rounds, _ = LOADS["large"]
@@ -48,17 +53,21 @@ def main() -> None:
     print("; ".join(f"{name} {value:.3g}" for name, value in figures.items()))
 
 
-def stage_times_s(folder: Path) -> list[list[float]]:
-    """For each round but the first. A round begins when a majority has made the version before it.
-
-    The line that says that it is saved is written some 0.2 s after the save.
-    """
+def events_in(folder: Path) -> list[tuple[float, str]]:
     events = [(float(at), what) for at, what in (it.split(" ", 1) for it in lines_of(folder / "events"))]
     for line in (line for log in folder.glob("trial/**/*.log") for line in lines_of(log)):
         stamp, is_stamped, what = line.partition("Z ")
         if is_stamped and stamp[:4].isdigit():
             events.append((datetime.fromisoformat(f"{stamp}+00:00").timestamp(), what))
-    made = sorted(at for at, what in events if STAGES["step, write"] in what)
+    return events
+
+
+def stage_times_s(events: list[tuple[float, str]]) -> list[list[float]]:
+    """For each round but the first. A round begins when a majority has made the version before it.
+
+    The line that says that it is saved is written some 0.2 s after the save.
+    """
+    made = sorted(at for at, what in events if MADE in what)
     rounds = []
     for start, end in pairwise(made):
         within = [(at, what) for at, what in events if start < at <= end]
