@@ -85,7 +85,7 @@ if __name__ == "__main__":
                 replace(alliance, node, program)
         for study in STUDIES:
             releases.pause(alliance, study)
-        assert alliance.lost_rounds() == [], alliance.lost_rounds()
+        assert not (aborted := alliance.audit("aborted")), aborted
         releases.check_audit_logs(alliance)
         print("no round was lost, and every node has the same audit log")
         for study, size in STUDIES.items():
