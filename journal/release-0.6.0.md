@@ -51,7 +51,12 @@ Our one wrong guess was in the script. A study with noise always waits out its t
 
 [`replace_in_turn.py`](../python/tests/replace_in_turn.py) replaces each of three nodes by another build, and then goes back. A study of 100 values and one of 1.6M run without a pause, and each saves two versions in every mixed cluster. The agents keep the first build.
 
-The first pair were release builds from before and after the version was set, so they differed in little else. The leader was replaced four times and a follower twice. No round was lost, all 297 versions were right, and the three audit logs were the same.
+| The two builds | Leaders among the six replacements | Rounds lost | Versions, all of them right |
+|---|--:|--:|--:|
+| Release builds from before and after the version was set, which differed in little else | 4 | 0 | 280 and 17 |
+| Test builds that differed in three commits to the coordinator, the ledger and the agent | 3 | 0 | 99 and 15 |
+
+The three nodes had the same audit log each time. An earlier run of the second pair ended before its checks, because the script called a helper that had just been removed.
 
 So a release that keeps the protocol and the format needs no stop. [The known issue](bugs/no-rolling-upgrade.md) is about releases that raise either.
 
