@@ -2272,3 +2272,10 @@ Beyond the design, the manual now admits two more things about large tensors. Th
 | Old test | Its replacement | Why |
 |---|---|---|
 | The two tests of many tensors in `test_open_memory.py`, expected failures with 250,000 tensors | The same bounds as ordinary tests, with 50,000 tensors and longer names. `first_model.rs` checks that one more is refused. | [Signing refuses more](bugs/many-tensors.md). |
+
+## Two tests that plans for a cohort outdated
+
+| Tests | Change |
+|---|---|
+| `one_corrupted_word_in_the_first_round_is_never_saved` | As strict. Of its three rounds without a version, the first now ends as `measured`, and the test counts both kinds. |
+| `every_field_of_the_site_events_…` | As strict. Its made-up plan now names the cohort that showed its levels, so that sites still hear that kind of plan. |

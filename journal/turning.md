@@ -175,7 +175,7 @@ On a busy machine, `encoding_costs` took these nanoseconds for each of 20M value
 ### What got worse
 
 - **Second uploads are more common.** The headroom of 11 absorbed a tenfold change, and now one of over twofold misses. The [changed tests](changed-tests.md#turned-pieces) have the counts. None costs a training, unless a site of the first sum has restarted meanwhile and the quorum needs it.
-- **Some steps are named as unresolved that release 0.5.0 resolved:** a float64 step of 1e-50 in a large tensor, and FedAdam with a `tau` of 1e-9 on float32, which errs by 3.5 times `precision`. Sending such a tensor unturned would mend both, but the sites no longer have it, so it would cost a training.
+- **Some steps are named as unresolved that release 0.5.0 resolved:** a float64 step of 1e-50 in a large tensor, and FedAdam with a `tau` of 1e-9 on float32, which errs by 3.5 times `precision`. Sending such a tensor unturned would mend both, but the sites no longer have it, so it would cost a training. [That has since been mended](bugs/unresolved-steps.md), and the limit of two digits is gone.
 - **[The room for rounding](bugs/rounding-room.md) is larger.** At the default `precision`, a site with a 270th of the weight can now prove 1.01 times its share, and not 1.05 times.
 
 ### Faults on the way

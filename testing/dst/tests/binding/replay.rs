@@ -109,6 +109,9 @@ impl Recording {
             alliance.run_until(|it| it.ledger.can_review());
             let mut next = Forecast::default();
             (next.plan.words, next.plan.digits) = (words, vec![1]);
+            // Shown levels reach the sites as they are only if the same cohort has shown them.
+            let round = alliance.ledger.study().unwrap().round().unwrap();
+            next.planner.turnout.counted = round.context().unwrap().weights;
             let decision = Decision::Repeat { after: Pass::Reports, cause: RepeatCause::Misfit, next };
             alliance.apply(Command::Decide { term: 1, study: alliance.study(), round: 1, decision });
             alliance.flips = 1;

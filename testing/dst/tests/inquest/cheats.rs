@@ -42,11 +42,12 @@ fn words_that_differ_from_their_commitments_cost_one_round_and_convict_their_sen
 /// Round 1 has no bound on outliers and no plan. The larger model first sends samples, then narrow words, and then wide ones.
 #[test]
 fn one_corrupted_word_in_the_first_round_is_never_saved() {
-    for (values, lost) in [(100, 1), (120_000, 3)] {
+    for (values, measured, lost) in [(100, 0, 1), (120_000, 1, 2)] {
         let mut alliance = Alliance::with_model(20, "invite = 20\nquorum = 17", zeros(values));
         alliance.plot = Plot::new([CHEAT], Garbage::OneStep, Defence::Bluff);
         alliance.save(1);
         assert_eq!((alliance.rounds_lost(), alliance.convicted()), (lost, vec![CHEAT]), "{values} values");
+        assert_eq!(alliance.count(|event| matches!(event, Event::Measured { .. })), measured);
         assert_clean(&mut alliance);
     }
 }
