@@ -62,3 +62,19 @@ The other was `status_readiness_and_metrics_name_a_node_whose_port_forwarder_has
 
 **A fresh clone of `6e92d96d` took 18 min 20 s, and failed one Python test.** In `test_dev_can_be_run_again_and_leaves_nothing_running`, all three replicas died of SIGKILL within 11 ms, in mid-round. We do not know who sent it. The test had passed in the two runs before, and is unchanged.
 One suspect is a kill of a process group whose id had been used again, since the machine has only 32,768. The promise checker's stage could do that at its end, and no longer does. We have not shown that it was the cause.
+
+A likelier sender turned up later. The tests of the guides killed each shell's process group when the test ended, minutes after that shell had exited. The replicas of `dev` share one group, so one such signal would end all three at once.
+Those shells now run in a group whose leader lives until the hang-up. We cannot make the machine reuse an id on demand, so no test shows it.
+
+## Cheaper builds
+
+The seeds and the build are the largest shares, so we built `wardround-dst` in three ways and played the seeds 0 to 7. These are single runs on a busy machine, in processor time.
+
+| Profile | Its build, min | Eight seeds, s |
+|---|--:|--:|
+| The tests' profile, with line tables | 45.6 | 22.8 |
+| No line tables, and no debug assertions in dependencies | 41.9 | 20.6 |
+| The release profile | 37.3 | 17.0 |
+
+**We dropped the line tables, and kept the assertions.** Those include openraft's checks of its own state, which a test of faults should have. The release profile has none of ours either, and no checks for overflow.
+Even that profile would save only a quarter of the seeds' time, which is under a minute of the whole run. So 14 minutes would take fewer seeds or fewer checks, and we chose neither.
