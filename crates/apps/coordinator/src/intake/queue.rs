@@ -4,8 +4,9 @@
 //! upload. The first of them by name takes the first node that has room, and its mates follow it there. Their uploads then
 //! arrive together, and are [added up](super::accumulator) without touching the disk.
 //!
-//! An upload that is *early*, because its proof or a mate is missing, gets only the room that the others leave. All this
-//! affects only time and space: mates that end up at different nodes are [parked](super::parking) like any others.
+//! An upload that is *early*, because its proof or a mate is missing, gets only the room that the others leave. It gets
+//! none while a mate is offline, since it would most likely fill the link in vain. All this affects only time and space:
+//! mates that end up at different nodes are [parked](super::parking) like any others.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -34,7 +35,7 @@ pub enum Turn {
     Go { leaving: usize },
     /// It may take only memory that nobody is about to need.
     IfRoomIsAmple { leaving: usize },
-    /// A mate goes first.
+    /// A mate goes first, or must come back first.
     Hold,
     /// Its team has begun at another node, or that node has the upload itself.
     Elsewhere,
@@ -92,6 +93,8 @@ struct Facts {
     is_stranded: bool,
     /// Whether it is to begin although a mate is absent.
     begins_early: bool,
+    /// Whether an absent mate is offline, and this upload could catch up with that mate's if it returned.
+    is_in_vain: bool,
 }
 
 /// Early uploads wait at their sites while a node has this much of others. Those in memory count too, since they go to the
@@ -111,10 +114,13 @@ impl Queue<'_> {
         let (waited, sent_on_for) = staging.offers.note(upload, self.hints.proving);
         let mates = self.mates();
         let is_early = mates.iter().any(|&(_, mate)| mate == Mate::Absent);
+        let is_gone =
+            |(name, mate): &(Name, Mate)| *mate == Mate::Absent && self.number_if_online(name).is_none();
         let facts = Facts {
             is_proving: self.hints.proving,
             is_stranded: sent_on_for > self.log.timing.silence(),
             begins_early: is_early && self.begins_early(&mates, waited),
+            is_in_vain: is_early && !self.has_a_slow_link() && mates.iter().any(is_gone),
             mates: mates.iter().map(|(name, mate)| (*mate, *name < upload.site)).collect(),
         };
         let budget = &staging.rooms.budget;
@@ -180,9 +186,13 @@ impl Queue<'_> {
     }
 
     fn is_about_to_offer(&self, site: &Name) -> bool {
-        let Some(number) = self.log.ledger().roster().get(site).map(|it| it.number) else { return false };
-        self.presence.online(Some(self.upload.study)).get(number as usize) == Some(&true)
-            && self.presence.rounds.notes(self.upload.round_id()).work(number) >= Work::Trained
+        let work = |number| self.presence.rounds.notes(self.upload.round_id()).work(number);
+        self.number_if_online(site).is_some_and(|number| work(number) >= Work::Trained)
+    }
+
+    fn number_if_online(&self, site: &Name) -> Option<u32> {
+        let number = self.log.ledger().roster().get(site)?.number;
+        (self.presence.online(Some(self.upload.study)).get(number as usize) == Some(&true)).then_some(number)
     }
 
     fn time_box(&self) -> Duration {
@@ -261,7 +271,9 @@ impl Facts {
     fn turn(&self, ample: usize, owed: impl FnOnce() -> usize) -> Turn {
         let any = |wanted| self.mates.iter().any(|&(mate, _)| mate == wanted);
         let has_begun = any(Mate::Here) || any(Mate::AtAPeer);
-        if any(Mate::AtAPeer) && !any(Mate::Here) && !self.is_stranded {
+        if self.is_in_vain {
+            Turn::Hold
+        } else if any(Mate::AtAPeer) && !any(Mate::Here) && !self.is_stranded {
             Turn::Elsewhere
         } else if !has_begun && self.mates.contains(&(Mate::Waiting, true)) {
             Turn::Hold
@@ -366,5 +378,7 @@ mod tests {
         assert_eq!(turn(Here, Here, &Facts { is_proving: true, ..Facts::default() }), EARLY);
         assert_eq!(turn(Here, Absent, &Facts::default()), EARLY);
         assert_eq!(turn(Here, Absent, &Facts { begins_early: true, ..Facts::default() }), BEGINS);
+        let in_vain = Facts { begins_early: true, is_in_vain: true, ..Facts::default() };
+        assert_eq!(turn(Here, Absent, &in_vain), Turn::Hold);
     }
 }
