@@ -40,10 +40,10 @@ impl Load {
         Duration::from_secs_f64(self.written.growth() as f64 / WRITE_OUT_BYTES_PER_S).min(LONGEST_WRITE_OUT)
     }
 
-    /// How long a call may wait behind this node's own transfers. Downloads are slowed only once calls are late, so a busy
-    /// link is often a little later than an idle one may be.
+    /// How long a call may wait behind this node's own transfers. A full link drops packets, and a new connection
+    /// whose first one is lost waits for a second.
     pub fn link_queueing(&self, timing: Timing) -> Duration {
-        if self.is_link_busy() { timing.prompt_answer() } else { Duration::ZERO }
+        if self.is_link_busy() { timing.delayed_answer() } else { Duration::ZERO }
     }
 
     /// Whether the link has just carried more than a thin one can. A test would get only a share of it.
@@ -89,9 +89,9 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_busy_link_excuses_a_call_of_a_third_of_a_second_but_none_of_a_second() {
+    async fn a_busy_link_excuses_one_lost_attempt_to_connect_but_not_two() {
         let excused = async |megabytes| after([megabytes; 5]).await.link_queueing(Timing::default());
-        assert!((340..1000).contains(&excused(500).await.as_millis()));
+        assert!((1400..3000).contains(&excused(500).await.as_millis()));
         assert_eq!(excused(1).await, Duration::ZERO);
     }
 
