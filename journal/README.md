@@ -25,6 +25,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [One bound on the whole update](one-bound.md)
 - [Putting the one encoding to work](one-encoding.md)
 - [The encoding of large tensors: turned pieces and exact samples](turning.md)
+- [Plans that are fitted to the cohort, and a round that only measures](absent-giants.md)
 - [Adding and masking words without unpacking them](packed-words.md)
 - [Does the format's noise harm a model that is tuned in bfloat16?](format-noise.md)
 - [Blurring a tensor with few values](blurring.md)

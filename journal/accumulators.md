@@ -60,14 +60,23 @@ Aggregators do not use the queue. With 90 sites in 30 teams and nodes on 30 Mbit
 - **Writes still grow slowly with the sites.** A fixed number of sums would make a node's death cost a fixed part of the round, and we chose between the two.
 - **Slow links are still written,** and need scratch space for all that arrive at once. A node takes its links for slow if less than 100 MiB a second reach its memory. So a node whose own link has 1 Gbit/s writes more than it should.
 - **A site can have an accumulator dropped,** by sending its upload to two nodes or withdrawing. The others in it have no receipt yet, and send again. That node then adds up only mates for the rest of the round.
-- A site whose offer was logged as parked, and that then never sends, is not counted as a defaulter. It costs only its own team.
 - A parked upload in memory does not outlast its node's crash, so its site sends it again.
-- `make test` reaches the queue in the deterministic simulation, where every third round takes it. No test with real processes has uploads that are long enough.
+- `make test` reaches the queue in the deterministic simulation, where every third round takes it. [`queued_uploads`](../scenarios/queued_uploads.toml) reaches it with real processes.
 
 ## A stall that separate machines found
 
 With 300 sites, every round stood still for 25 to 30 s before its seal. The scheduler took each parked upload to be at a node, and so waited for it although its site was gone. But an offer that was held back is parked too, and some of those sites dropped out in mid-upload.
 The leader now tells the scheduler which of them no node has verified. A test of the scheduler shows that, and the full size was not run again before this was written. This stall may also be part of the 16% above.
+
+Such a site also escaped its miss, so a round that lacked its team could fail again and again with nobody named. The log now tells a held offer from a verified upload. A held site is excused only while a mate is missing.
+
+## A slow node that filled its disk
+
+In the first run with 100M parameters, one node's disk grew by 16 GB. Its meter shows that other tenants took 3 to 5 of its 8 cores meanwhile, and the record shows that it had 84 uploads under way at 5 MB/s each. The other nodes had about ten, at 20 to 100 MB/s.
+Less than 100 MiB a second reached its memory, so it took the sites' links for slow, and began further uploads on its disk. Each of those slowed the ones in memory, and the only limit was 128 uploads, or 32 GB. The other two nodes grew by 10 GB. Their limit for early uploads did not count those that were still in memory or arriving.
+
+A node now begins at most 3 GiB on its disk, and takes early uploads only while it has under 4 GiB in all. A site that says that its link is slow is exempt, as before. We also weighed comparing each upload's pace with its site's speed test. But the node times that test, so a slow node would spoil both figures.
+No small test reaches these limits. [A run with a starved node](where-the-time-goes.md#a-starved-node) does.
 
 ## A bug that the simulation found
 

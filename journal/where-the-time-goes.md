@@ -1,6 +1,6 @@
 # Where the time goes
 
-**A round of 300 sites and 20M parameters took 33 s, and now takes 24. The nodes' links need 7.6 s for its uploads.** [The newest tables](#20m-parameters-with-the-stall-mended) follow the runs that led to them. A round of 100M parameters [misses its goal](#100m-parameters-the-goal-is-missed).
+**A round of 300 sites and 20M parameters took 33 s, and now takes 24. The nodes' links need 7.6 s for its uploads.** [The newest tables](#20m-parameters-with-the-stall-mended) follow the runs that led to them. A round of 100M parameters [takes 81 to 88 s](#100m-parameters-with-plans-fitted-to-the-cohort), against a goal of 80.
 
 ## The question for separate machines
 
@@ -305,13 +305,111 @@ We broke [`sites300_100m`](../scenarios/sites300_100m.toml) off after 12 minutes
 | Its fourth, with 64 bits | Over 290 | 94 | Unmasked and checked | | |
 
 - **Four of five attempts with narrow words were repeated as misfits.** We have not found the tensor or the cause. At 20M parameters it happened once in nineteen versions. Each attempt has other dropouts, so our guess is that the mean's size changes with the heaviest teams.
-- **The attempt with the download took 132 s,** of which 26 were the stall above. The downloads took until second 56, against a limit of 18. Node 2 stepped aside once in that attempt, because its calls waited 0.24 s, and one node's use of its disk grew by 16 GB. We did not find out whether that node was healthy.
+- **The attempt with the download took 132 s,** of which 26 were the stall above. The downloads took until second 56, against a limit of 18. Node 2 stepped aside once in that attempt, because its calls waited 0.24 s, and one node's use of its disk grew by 16 GB. [The misfits](absent-giants.md) and [the disk](accumulators.md#a-slow-node-that-filled-its-disk) were explained later. The logs also show that the node that stepped aside was an idle one, left over from the run before on the same machine. This run's own node there was late in about 120 of its looks, mostly by under 0.4 s, and stayed.
 - **Uploads alone are within twice their limit.**
 
 ### 100M parameters, with plans fitted to the cohort
 
 **The question.** The misfits came from [the giants' team](absent-giants.md), and a node's uploads on disk now have a limit. Do three nodes now carry 300 uploads of 100M parameters in 80 s, within 8 GB each of memory and scratch space, and what holds the round?
 One machine cannot hold these 300 sites, and has no links to fill. The fleet is the same.
+
+**The second question.** In that run a fifth of the uploaded bytes belonged to broken teams. How much shorter is a round if they stay at their sites? And does the limit on a node's disk hold if that node is starved of processor time, as the one with 16 GB was?
+
+These are single runs on two fleets, and the second was the faster by `iperf3`. Neither had a violation, a repeated or aborted round, or a node that stepped aside. Every step was checked, and the largest error was 7.0e-4. Uploads took 21.1 bits a value, and 20.1 in version 4.
+
+| | Links in and out, Gbit/s | Version 1, s | Version 2 | Version 3 | Version 4, in which the leader dies | Uploads in version 2, GB | A node's memory, GB | Its growth on disk, GB |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| Plans fitted to the cohort | 11.5, 13.0 | 146 | **82.7** | **87.8** | 78.9 | 71.9 | 5.0 | 5.3 |
+| Also no upload while a mate is offline | 16.8, 19.2 | 161 | **81.4** | **86.1** | 94.2 | 63.1 | 5.2 | 5.6 |
+
+**The goals for memory and scratch space are met, and that of 80 s is missed by 1 to 8 s.** The second change spares 10 to 12% of the uploaded bytes, but we cannot show that it gains time. We had expected 6 s. Other tenants took up to half of a node's cores at times, and that node then took in half as much. So the links' speed at the start says little about the run.
+The tables are of version 2 in the second run, which took 2.7 times its limit. In the first run it took 1.7 times.
+
+| What | How it is counted | Seconds |
+|---|--:|--:|
+| The round |  | 81.35 |
+| Uploads at the speed of the nodes' links | 63.1 GB at 16.8 Gbit/s | 30.06 |
+| Downloads at the speed of the nodes' links | 43.2 GB at 19.2 Gbit/s | 18.01 |
+| The hosts' computing, spread evenly | 2037 CPU seconds on 128 cores | 15.92 |
+| The nodes' computing, spread evenly | 270 CPU seconds on 24 cores | 11.25 |
+
+| Phase, in seconds from the invitation | Machines | First | Half | 90% | Last | Tail |
+|---|--:|--:|--:|--:|--:|--:|
+| Heard the invitation | 300 | 0.00 | 0.00 | 0.01 | 0.05 | 0.03 |
+| Has the model | 279 | 7.25 | 23.28 | 30.78 | 32.38 | 1.59 |
+| Has trained | 279 | 7.57 | 24.47 | 32.08 | 33.52 | 1.44 |
+| Has sent keys | 300 | 0.05 | 0.16 | 0.65 | 1.18 | 0.53 |
+| Has dealt shares | 300 | 1.28 | 2.36 | 4.40 | 4.60 | 0.19 |
+| Knows the cohort | 281 | 4.03 | 4.42 | 4.74 | 6.50 | 1.76 |
+| Has masked, and offers | 279 | 8.74 | 26.01 | 35.75 | 42.24 | 6.49 |
+| May send | 242 | 8.91 | 39.66 | 60.82 | 67.27 | 6.45 |
+| Has sent its last byte | 234 | 15.59 | 43.10 | 67.12 | 72.53 | 5.41 |
+| Is verified | 234 | 15.75 | 47.92 | 68.95 | 75.56 | 6.61 |
+| Has its receipt | 213 | 39.37 | 59.63 | 73.93 | 75.56 | 1.63 |
+| Heard the seal | 270 | 75.57 | 75.58 | 75.58 | 75.59 | 0.01 |
+| Has confirmed | 209 | 75.71 | 76.01 | 76.05 | 76.05 | 0.00 |
+| Has released mask keys | 209 | 76.05 | 76.19 | 76.25 | 76.28 | 0.02 |
+| Has released self seeds | 209 | 76.64 | 76.67 | 76.71 | 76.71 | 0.01 |
+| Heard of the end | 270 | 81.35 | 81.36 | 81.37 | 81.37 | 0.00 |
+| Node has its last upload | 3 | 70.13 | 71.01 | 72.80 | 72.80 | 0.00 |
+| Node has unmasked its rows | 3 | 79.95 | 79.97 | 80.61 | 80.61 | 0.00 |
+| Node has the step | 3 | 81.15 | 81.31 | 81.34 | 81.34 | 0.00 |
+| A majority has the version | 1 | 81.34 | 81.34 | 81.34 | 81.34 | 0.00 |
+
+| Request | Count | Median, s | Slowest 1%, s |
+|---|--:|--:|--:|
+| model | 302 | 22.64 | 33.93 |
+| keys | 300 | 0.10 | 0.77 |
+| deal | 300 | 1.55 | 3.60 |
+| confirm | 210 | 0.41 | 0.46 |
+| release | 420 | 0.05 | 0.22 |
+
+| A site is | Share up to 69.0 s | Median site, s | The last 23 sites, s |
+|---|--:|--:|--:|
+| Waiting for the invitation | 0% | 0.01 | 0.00 |
+| Downloading and applying the model | 32% | 23.11 | 24.59 |
+| Training | 1% | 0.97 | 1.16 |
+| Waiting for the others' keys and shares | 0% | 0.00 | 0.00 |
+| Encoding and masking | 3% | 1.82 | 2.59 |
+| Waiting for room at a node | 21% | 10.35 | 32.99 |
+| Sending and proving | 8% | 3.56 | 3.47 |
+| Waiting for the node to verify | 3% | 0.21 | 3.24 |
+| Waiting for its team, and for the batch's copy | 16% | 7.69 | 0.00 |
+| Waiting for the other sites | 15% | 11.99 | 1.63 |
+
+The last sites to be verified were 10 of 77 at node 1, 8 of 59 at node 2, 5 of 98 at node 3. 0 of them had a request fail.
+They were on 10 of 16 hosts, with [5, 4, 3, 3, 2, 2, 1, 1, 1, 1] on each.
+The seal came 0.01 s after the last of them. 30 sites were to drop out.
+
+| Shares of all cores | Computing | Its system calls and page faults | The network's stack, tunnels and all else | Taken by other tenants | Idle, awaiting the disk | Idle otherwise | Disk busy | MB/s in | MB/s out | MB/s to disk | Least and most busy |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Hosts, until 90% are verified | 23% | 4% | 4% | 7% | 0% | 62% | 1% | 39 | 57 | 0 | 28% to 61% |
+| Hosts, until 90% have the model | 32% | 7% | 6% | 12% | 0% | 43% | 0% | 87 | 35 | 0 | 33% to 80% |
+| Hosts, from there until 90% are verified | 16% | 2% | 2% | 3% | 0% | 76% | 1% | 1 | 75 | 0 | 8% to 46% |
+| Hosts, from there to the seal | 1% | 0% | 1% | 1% | 0% | 97% | 1% | 0 | 12 | 0 | 1% to 12% |
+| Hosts, from the seal to the end | 0% | 0% | 1% | 0% | 0% | 98% | 0% | 1 | 0 | 0 | 1% to 4% |
+| Nodes, until 90% are verified | 10% | 9% | 19% | 10% | 0% | 52% | 4% | 337 | 259 | 85 | 40% to 60% |
+| Nodes, until 90% have the model | 7% | 10% | 18% | 8% | 0% | 57% | 1% | 195 | 504 | 29 | 34% to 54% |
+| Nodes, from there until 90% are verified | 13% | 8% | 20% | 11% | 0% | 47% | 5% | 451 | 62 | 130 | 40% to 65% |
+| Nodes, from there to the seal | 10% | 6% | 11% | 6% | 1% | 67% | 8% | 161 | 101 | 261 | 22% to 38% |
+| Nodes, from the seal to the end | 64% | 3% | 3% | 2% | 1% | 28% | 8% | 30 | 37 | 217 | 68% to 78% |
+
+A host took up to 15.8 GB of memory in this round, and its use of the disk varied by up to 0.0 GB. The hosts wrote 0.00 bytes for each uploaded byte.
+A node took up to 5.2 GB of memory in this round, and its use of the disk varied by up to 5.6 GB. The nodes wrote 0.42 bytes for each uploaded byte.
+
+**What stands in the way:**
+
+- **The two directions of a link hardly overlap.** All downloads share it evenly, so half of the sites have the model only after 23 s, and for the first 10 s nothing comes in. Serving a few teams at a time could gain up to about 15 s. It needs a rule that keeps slow downloads from holding up the others, and we did not build one.
+- **The nodes take in 450 MB/s each,** and 550 to 650 while nobody takes their cores. Sites mostly wait for room at a node.
+- **One node stood idle for about 6 s with its memory full.** A batch's uploads keep their memory until its copy is made, and we suspect a slow copy to the starved peer.
+- **The last batches and the unmasking take 9 s,** in which next to nothing is sent.
+
+### A starved node
+
+We played version 1 once more on the second fleet, with 24 busy loops on one node's 8 cores. That node had at most 22 uploads under way, where the earlier one had 84. **Its disk grew by 8.1 GB,** which is half as much as before and still just over the goal. The other two grew by under 5 GB, and the attempt took 91 s.
+
+**A healthy node stepped aside for 9 s in that run,** before the loops began. It was sending the first model at 850 MB/s with most of its cores idle, and several calls between it and a peer waited 1.0 to 1.4 s. That is what a lost first packet of a connection costs.
+A busy link then excused half a second, and now excuses 2 s. We did not run the fleet again after that.
 
 ## On one machine
 

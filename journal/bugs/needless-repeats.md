@@ -1,12 +1,11 @@
 # A large model's round is repeated where release 0.3.0 saved it
 
-**This bug is open for outliers, and again for very unequal sites that drop out.** No step is wrong, and models of up to 100,000 values do not have it.
+**This bug is open for outliers, sudden changes of the step, and a study's first dropouts.** No step is wrong, and models of up to 100,000 values do not have it.
 
 **With [turned pieces](../turning.md#in-the-protocol)** a repeat is a second upload, and any step that changes more than about twofold can cause one. The two studies with an outlier have up to 14 in their 60 versions, and tenfold changes have them again.
 
-**Plain use meets it at full size.** In `sites300_100m` under teams, [four of five narrow attempts were misfits](../where-the-time-goes.md), three of them in a row, and the wide attempt that followed took about 280 s. The expected failure below does not play this case.
-We suspect the two giants, though we have not confirmed it. By count, the sum's level nearly halves when the heaviest one's team is absent, and a plan of shown levels has 23% of room. [The old encoding's allowance](#tenfold-falls-among-giants) for absent giants went with it.
-The next thing to try is that allowance, as room in bits each way, in every plan that follows a sum with absences.
+**Heavy sites that come and go** made four of five narrow attempts misfits in `sites300_100m`. [Plans are now fitted to the cohort's weights](../absent-giants.md), and that scenario has no repeat.
+Room for absences is made only once some have been seen, so the first can still cost a second upload. So can a site whose updates are far larger than its weight suggests: at 100 times, with a quarter of the teams absent, that was one version in five.
 
 The rest of this entry is about the encoding of release 0.5.0.
 
