@@ -2279,3 +2279,56 @@ Beyond the design, the manual now admits two more things about large tensors. Th
 |---|---|
 | `one_corrupted_word_in_the_first_round_is_never_saved` | As strict. Of its three rounds without a version, the first now ends as `measured`, and the test counts both kinds. |
 | `every_field_of_the_site_events_…` | As strict. Its made-up plan now names the cohort that showed its levels, so that sites still hear that kind of plan. |
+
+## The fifteenth independent check
+
+Its maker changed these parts of `bench/promises`, and they have had no second reader. No limit, seed or workload changed.
+
+| Rule or episode | Change | Why |
+|---|---|---|
+| The ends of a round | `measured` is one. It needs an opened sum, and a cause under `repeats.have_a_cause`, as `no_levels` did. | The log has that line now. |
+| `steps.none_unresolved` | Deleted | The field is gone. Every step is still worked out. |
+| `kept.no_abort` | A round that was open at a migration stays excused after the lines `upgraded` that follow. | Two migrations from 0.3.0 failed on it. The abort is the documented one. |
+| The migrations' revisions | A site is owed no place from the revision until 3 s after the approvals, as in `upgrade`. **That is looser for those seconds.** One migration lacked its revision, and one gave the old release a key that it does not know. | They had not run since teams came. |
+| `wrong-folder`, `broken-validation`, `revoked-auditor` and the gate | The operator founds the second cluster. The gate waits until no node tries its command on a saved version, and tells two gates in a row apart. The courier works beside a thousand connections. | Each failed by a fault of the driver. |
+| The search for secrets | It looks only for those secrets of which a whole aligned word is in the file. Any copy has one. | It took minutes beside a running study. It found 162 of 162 planted copies, at every alignment. |
+| Signed code | Its trainer writes beside its records, and not among them. | They are read-only now. |
+
+## The last reading for release 0.6.0
+
+A language model that wrote none of these changes read them, and ran none of their tests.
+
+### Rows that had no second reading
+
+| Tests | As strict? |
+|---|---|
+| `proofs.spoiler_is_named`, which passes over `failed_check` | Weaker, as [the open bug](bugs/spoiler-unnamed.md) is. It cannot hide another failure, since `repeats.have_a_cause` allows one such round for a version, and only with a cheat in it. **No episode has a cheat that also spoils the wide attempt.** |
+| `again.serves_one_version`, after an amendment of the server alone | Sound. The trainers' inputs are the same, and the step is still worked out with the amended rate. |
+| The simulated root that frees a fixed bound | Weaker in operated seeds with drift, and only while the ledger shows that wait. Drift can lead there without going back, as [the bug](bugs/grown-updates-wait.md) says, so no narrower condition would be right. |
+| The pause for room, the parent on disk and the aggregators' larger model | Yes |
+| [Buffers, ties, variances and half precision](#buffers-ties-variances-and-half-precision), for the rows from `open_bugs.rs` on | Yes. Each expected failure became a refusal and a right result. The two deleted ones restate promises, for the format noise and a variance's floor, as the review of 0.5.0 advised. |
+| [The factor of the default clip](#the-factor-of-the-default-clip) | Yes for the factor 45. Under the default they allow the repeats that the row names, mostly as exact counts. The default's case of `an_outlier_is_clipped_alike…` lets the owner grow tenfold and not a hundredfold, since it would be a second outlier. |
+
+### The nine known issues that moved
+
+All nine moves stand. The review of 0.5.0 confirms each argument, none is met in plain use, and each new test asserts what holds.
+
+| Move | Remarks |
+|---|---|
+| The promises' new sentence | **It first gave up too much,** since it put a lying replica and a flood outside every promise. Those that name a lying coordinator or a flood now hold all the same. |
+| `two-clocks-disagree` | The argument that only dates suffer is older than mandates. By reading, a clock that is ahead of a mandate's end finishes its studies. The threat model now says so. |
+| `lying-replica` | The test empties all folders before the restore, so it shows the way back and not the damage. |
+| `false-mean` | Little holds: the false version's hash is logged, and nobody is blamed. |
+| `every-copy-lost`, `resumed-with-memory`, `forced-start-leaves-a-proof`, `copies-of-removed-nodes`, `state-lost-twice` and `member-fills-the-log` | Each takes more than a minority's crashes, or a step that the runbook forbids. |
+
+### The last day's changes
+
+| Tests or promise | As strict? |
+|---|---|
+| [No step is saved unresolved](#no-step-is-saved-unresolved) | Three limits on repeats are looser. Each buys an accurate step where a tensor was only named, and no test excuses a tensor now. |
+| The promise on a cancelled momentum | **Weaker, and accepted.** No finite encoding keeps the old one. Its test fell from a 1,000-fold fall to 300-fold, and a step that falls further still differs from an exact optimizer's by more than `precision`. The manual says so. |
+| The blur's room | **Weaker, and accepted.** A hostile site can move an element of a blurred tensor twice as far. The test's limit follows that, and still refuses 1.01 in other tensors. |
+| Many tensors | **Weaker by a refusal.** The bounds are the same, for 50,000 tensors in place of 250,000, and more cannot be signed. |
+| `measured` in the simulators, `testing/checker` and the Python tests | Yes. The limit on such rounds is unchanged. |
+| One more bit with absent sites, the new digests, two more exposed sites in `lost_teams.rs`, and the tests' shells | Yes. Each is an exact expectation. |
+| The solver, and `cause-is-forgotten` | Stricter |
