@@ -117,7 +117,7 @@ pub enum Script {
     TroubledFounding,
     /// As a quick study's sum is proposed, the links of five replicas become so thin that it needs many seconds.
     ThinLinks,
-    /// With a long time box, a site drops out without a word before it uploads, and then its node crashes.
+    /// With a long time box, a site drops out without a word before it uploads, and then its node is down for half a minute.
     DropoutOfADeadNode,
     /// The same, but its node freezes for half a minute.
     DropoutOfAFrozenNode,
@@ -196,7 +196,8 @@ impl Script {
             Self::ThinLinks => Plan {
                 nodes: 5,
                 parameters: 20_000,
-                versions: 3,
+                // A simulated sum is sure to go in the log only if its round is no multiple of two or three.
+                versions: 5,
                 has_sums: false,
                 time_box: LONG_TIME_BOX,
                 ..plan
@@ -315,9 +316,10 @@ impl Env {
                 | Script::FalseProofAmongAggregators
                 | Script::AggregatorsInAStorm,
             ) => None,
-            Some(Script::DropoutOfADeadNode) => {
-                self.drop_a_site_out().map(|node| self.crash(node, aftermath))
-            }
+            Some(Script::DropoutOfADeadNode) => self.drop_a_site_out().map(|node| {
+                self.crash(node, aftermath);
+                self.ailments_mut(node).down = self.now + 30_000;
+            }),
             Some(Script::DropoutOfAFrozenNode) => {
                 self.drop_a_site_out().map(|node| self.ailments_mut(node).frozen = self.now + 30_000)
             }
