@@ -2332,3 +2332,12 @@ All nine moves stand. The review of 0.5.0 confirms each argument, none is met in
 | `measured` in the simulators, `testing/checker` and the Python tests | Yes. The limit on such rounds is unchanged. |
 | One more bit with absent sites, the new digests, two more exposed sites in `lost_teams.rs`, and the tests' shells | Yes. Each is an exact expectation. |
 | The solver, and `cause-is-forgotten` | Stricter |
+
+## Two scripts whose seeds had drifted
+
+Both tests keep their seeds, limits and assertions.
+
+| Script | Change |
+|---|---|
+| `thin-links` | Its study has five versions in place of three. The fault waits for the last round's sum to go in the log, and a simulated third round may use accumulators, whose sums do not. So it no longer struck. |
+| `dropout-of-a-dead-node` | The node stays down for 30 s. It used to draw that time, and this seed had come to restart it at once and elect it. That run sealed after 15 s against a limit of 10, and [the product still takes that long there](short-polls.md#giving-the-time-back). |

@@ -30,9 +30,23 @@ A site that has trained gets half of the hold that it gave up as a grace. So in 
 | Heartbeats in every long poll | Sites would notice a frozen node as soon. The node would still not notice a silent site, and the firewall is hidden in the same way. |
 | Wait less than 4 s after a poll | A site needs that long to move to another node. With boxes of a second or two, a silent site therefore still holds its round to the deadline. |
 
-**The cost.** 300 sites that have trained send 150 polls a second. A site whose hold was over 2 s opens one more connection in each round. In a round that is much shorter than its box, a link that fails for over 6 s now loses the round where it had up to 24 s.
+**The cost.** 300 sites that have trained send 150 polls a second. A site whose hold was over 2 s opens one more connection in each round. In a round that is much shorter than its box, a link that fails for over 6 s then lost the round where it had up to 24 s. [Heavy teams have that time again](#giving-the-time-back).
 
 **What stays.** A dropout that was still training in a round over 400 s old is awaited for 44 s if its node freezes within those 20 s. For 44 s after all nodes have started, a leader of such a study still takes nobody for offline.
 An upload at a frozen node waits there for as long as it had been sending, up to 10 s, and for two probes.
 
 **The tests.** The deterministic script `dropout-of-a-frozen-node` demands the seal within 12 s, and it comes after 8. In three runs of real processes, twelve sites trained for about a minute, and nodes froze or were cut off from them when a few were still at work. Every version counted all twelve.
+
+## Giving the time back
+
+The closing rule already says what a site's records are worth: at an `inclusion` of 1, a third of the records is worth a third of the round. **A silent site at work now stays online for that long,** by its team's records and the round's age, and for at most the 24 s that it had in release 0.5.0.
+
+In [`brief_outage.toml`](../scenarios/brief_outage.toml), nine sites train for 30 s in a box of ten minutes, and one link fails for 10 s during its upload. Before, the round closed without that team, and counted six sites. Now it counts all nine, and takes about 6 s longer. Those are single runs on a busy machine.
+
+| Other options | Why not |
+|---|---|
+| Give every site half of the box's hold | A round with a light dropout would take about 17 s again in place of 7.7. |
+| Measure the worth by the time box, as the closing rule does | The same, since 3% of ten minutes are already 18 s. |
+
+**What stays.** A team with a twentieth of the records, or any team in a round of a few seconds, still has only 6 s. A heavy team that is gone for good now holds its round for up to 18 s longer.
+A node that restarts at once and is then elected takes nobody for offline until it has served for two holds and 4 s, although its peers kept running. With a box of 100 s, that held a round for 15 s after the crash. It would need the peers to tell it when they last saw each site.

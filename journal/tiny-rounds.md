@@ -87,3 +87,35 @@ Two smaller changes help as well. A site tested its link in 0.3 of its rounds, a
 - **Sending one transfer at a time** would not help, since a single one fills a router's queue. The speed tests are too short to give a link's rate.
 - **Dealing a round ahead** would take up to 12 ms off the first load. It touches the privacy argument, and any real training hides the deal.
 - **The curve library's AVX-512 backend** cut the leader's processor time for a round's proofs from 10.1 to 5.7 ms, and the sites' from 11.8 to 7.2 ms. It needs `--cfg curve25519_dalek_backend="avx512"` for the whole build, and a processor with IFMA, which the quiet machine lacks. It is not switched on.
+
+## Measured again for release 0.6.0
+
+These runs are from 32 quiet cores. [`bench/many_studies.py`](../bench/many_studies.py) makes the figures from the report. Each row is one run of one build with a switch as the only difference. The platform has no faults here, and its large study has two versions. The switches are in the commit "scratch: variants of pacing", on the branch `tiny-variants`.
+
+| Seconds | A tiny round adds | Its slowest 1% | First version of 200,000 parameters | First version of 6M |
+|---|--:|--:|--:|--:|
+| The goal | 0.30 | 1 | 15 | 16 |
+| As before | 0.466 | 1.00 | 12.9 | 32.7 |
+| **A study's first version is not paced** | 0.417 | 0.86 | 11.2 | 23.7 |
+| And pings that a quick study's own bytes may have delayed cut no rate | 0.425 | 1.01 | 10.9 | 23.4 |
+| And an agent has four threads | 0.419 | 1.16 | 11.7 | 23.9 |
+| No pacing at all | 0.443 | 1.09 | 11.6 | 23.3 |
+| No pacing, and four threads | 0.436 | 0.96 | 10.8 | 22.8 |
+
+**We kept only the first change, which gains 9 s.** That is just the patience of one transfer. The other differences are within the noise, so the slowest 1% is at its goal and not safely below it.
+With the scenario's faults, the kept code added 0.459 s in the median and 4.8 s in the slowest 1%, and the large study's first version took 24.7 s. All 29 repeated trainings were the restarted hospital's own. The large study's later versions added 16 to 19 s there, and 9.5 s without faults.
+
+**What stands in the way of 16 s** is no longer the pacer, since the version takes 23 s without one. A thin link needs 6.4 s for the model and about 2 s for the upload if it carries nothing else, the training takes 6 s, and the attempt for samples comes between them. We think that the other 49 studies' use of that link is the rest, and have not measured it.
+
+**Two wrong guesses.** We expected the agent's single thread to queue forty studies, but four threads gained nothing. We also expected pacing to protect the tiny rounds, and these runs cannot show that it does. The simulator's link lets connections take turns every 10 ms, so it has none of the long queues that pacing is for. We kept it for real routers, on the evidence of the pacer's own tests alone.
+
+**We found no cost of the new encoding in the round of nine sites.** It had seemed to go from 54 ms to 67. But one build took 60, 69 and 66 ms in three runs on one quiet machine, with no trend over 90 rounds, and the 54 ms were a single run on another machine. We did not time the two commits in turn.
+In two pairs of runs on a busy machine, a site's round took less than in release 0.5.0 by each measure that load does not blur much:
+
+| A site's round | 0.5.0 | Now |
+|---|--:|--:|
+| Processor time, ms | 22.4, 21.7 | 19.6, 20.1 |
+| Of that, proofs | 6.7, 6.7 | 6.0, 6.2 |
+| Sent, kB | 66.6 | 58.9 |
+
+**The goal of 41 ms stays missed.** In a profile of 100 rounds, curve arithmetic was 38% of a site's time and under a sixth of the nodes'. Half of the nodes' time was spread over requests and replication, with no function above 1%. So the AVX-512 backend, which saves about two fifths of the curve's time and only with IFMA, cannot close a gap of 25 ms, and it is still off. The row of metrics is still sent.

@@ -421,7 +421,7 @@ Release 0.5.0 and `40b9a5d4` took turns on 32 quiet cores without IFMA, with `be
 | 9 sites, 1,000 parameters | 0.074, 0.074, 0.079 | 0.066, 0.069, 0.067 | 0.417, 0.408, 0.411 | 0.16 | 0.10 |
 
 Both goals are missed. A site's peak memory in the first row rose from 1.05 to 1.07 GB to 1.10 to 1.19, and a node's from 0.74 to 0.81 GB to 0.87 to 0.94.
-In one run of `every_gradient`, a version took 1.10 s beyond its training in the median, against a goal of 1. It sent 13.5 bits for each parameter at a `precision` of 0.02. `short_rounds`, `satellites` and `consortium` were not timed in turn.
+In one run of `every_gradient`, a version took 1.10 s beyond its training in the median, against a goal of 1. It sent 13.5 bits for each parameter at a `precision` of 0.02. [`short_rounds`, `satellites` and `consortium`](slowest-versions.md#short-rounds-beside-release-050) were timed later.
 
 ### `flat_out` takes 2.2 times as long as in the first version
 
