@@ -61,7 +61,7 @@ Release 0.5.0 and `7622e5f9` took turns on 32 quiet cores, with **one run each**
 | `consortium`, versions 2 and 3 | 32.9, 34.4 | 27.3, 27.9 | 27 |
 | `consortium`, a site's processor time for each version | 32.7 | 6.5 | 6 |
 
-**All four goals are missed,** and the bits that go up decide the first three. The goals assumed fewer.
+**All four goals are missed.** By arithmetic, most of the time beyond training is the links', and the first two goals assumed fewer bits.
 
 | | Bits up | The floor assumed | What those bits need | From the close to the save |
 |---|--:|--:|--:|--:|
@@ -73,7 +73,7 @@ So `satellites` would need about 10.5 bits, and `short_rounds` and `consortium` 
 
 ## `scaled_rush` under teams, at full size
 
-Both runs were played at the same time on 32 quiet cores, once each, at `00272e72`. Neither had a violation, an aborted round or an operator.
+Both runs were played at the same time on 32 quiet cores, once each, at `00272e72`. Neither had a violation, and the teams needed no operator and aborted no round.
 
 | | Versions 1 to 3, s | In all | Sites counted | Records counted |
 |---|--:|--:|--:|--:|

@@ -118,4 +118,4 @@ In two pairs of runs on a busy machine, a site's round took less than in release
 | Of that, proofs | 6.7, 6.7 | 6.0, 6.2 |
 | Sent, kB | 66.6 | 58.9 |
 
-**The goal of 41 ms stays missed.** In a profile of 100 rounds, curve arithmetic was 38% of a site's time and under a sixth of the nodes'. Half of the nodes' time was spread over requests and replication, with no function above 1%. So the AVX-512 backend, which saves about two fifths of the curve's time and only with IFMA, cannot close a gap of 25 ms, and it is still off. The row of metrics is still sent.
+**The goal of 41 ms stays missed.** In a profile of 100 rounds, curve arithmetic was 37% of a site's time and under a sixth of the nodes'. The rest of the nodes' time was spread thinly over requests, replication and the kernel. So the AVX-512 backend, which saves about two fifths of the curve's time and only with IFMA, cannot close a gap of 25 ms, and it is still off. The row of metrics is still sent.
