@@ -2,6 +2,8 @@
 
 Release 0.5.0 listed 90 known issues. Bugs that plain use can hit stood beside faults that no design can outlast, so a reader could not tell which mattered. A language model judged each again on this release's code.
 
+With five newer ones there were 95. Of those, 29 are fixed, 9 have moved, 2 are now stated in their promise, and 55 are kept.
+
 ## The rule
 
 An issue moves to [the threat model](../docs/threat-model.md#faults-outside-the-promises) only if all three of these hold. Its expected failure then becomes a passing test of what does hold.
@@ -66,7 +68,7 @@ Several kept tests still accept `changing_sites`, among them those of `size-clas
 | [grown-updates-wait](bugs/grown-updates-wait.md) | Kept | The review confirms that the only alternative shows an update, but plain use can hit it. |
 | [power-loss-with-one-gone](bugs/power-loss-with-one-gone.md) | Kept | The review confirms it as a limit, but crashes alone cause it. |
 | [required-site-missing](bugs/required-site-missing.md) | Kept | The review confirms it as a limit, but plain use hits it, and more often with teams. |
-| [few-values-stall](bugs/few-values-stall.md) | Kept | Plain use can hit it. |
+| [few-values-stall](bugs/few-values-stall.md) | Fixed | A blurred value may reach twice the limit, as the review proposed. |
 | [too-few-holders](bugs/too-few-holders.md) | Kept | The review confirms it as a limit, but dropouts alone cause it. Its line is plainer. |
 | [more-than-ten-boxes](bugs/more-than-ten-boxes.md) | Kept | The review calls the promise wrong. Plain use can hit it, and we did not weaken the promise. |
 | [needless-repeats](bugs/needless-repeats.md) | Kept | Plain use can hit it. |
@@ -118,7 +120,7 @@ Several kept tests still accept `changing_sites`, among them those of `size-clas
 
 | Issue | Verdict | Why |
 |---|---|---|
-| [cancelled-momentum](bugs/cancelled-momentum.md) | Kept | Plain use can hit it. |
+| [cancelled-momentum](bugs/cancelled-momentum.md) | Stated in the promise | No encoding can end it, so the promise now says how far the velocity may fall. Plain use can hit it, and the review did not judge it. A second reader accepted the argument. |
 | [failed-check-shows-sizes](bugs/failed-check-shows-sizes.md) | Kept | Plain use can hit it. |
 | [unresolved-steps](bugs/unresolved-steps.md) | Fixed | No step is saved outside its precision. |
 | [teams-of-another-study](bugs/teams-of-another-study.md) | Fixed | Related studies share their teams. |

@@ -51,3 +51,15 @@ It had [the rule for lost teams](lost-teams.md), changed samples in every study,
 | 10,000 to 19,999 | 62,635 | 54,016 of 67,709 | 1,674 | 4,899 | 0 |
 
 **Seed 5784 is a real leak,** which [was mended later](bugs/teams-of-another-study.md), and which the solver excused until then. Seed 2648 was [the solver's own mistake](changed-tests.md#lost-teams-and-two-tests-that-were-looser). Only those two were played again with the changed solver, and both then passed. With teams of one, 8 of 12 histories still give an exact update.
+
+## The third run
+
+It had sending again, and [teams that related studies share](bugs/teams-of-another-study.md). The solver excused no site of a lost study. Each kind of history had seeds 0 to 9,999, and both together took about 75 CPU-minutes in a test build at the first level of optimization.
+In the second kind, the operator often starts a further study, or takes an earlier one up again, and then revises it.
+
+| Histories | Sums | Sites that no revision named | With a restore | With an update sent again after a seal | With a return to an earlier study | Failed |
+|---|--:|--:|--:|--:|--:|--:|
+| The usual ones | 63,076 | 55,758 of 66,948 | 1,402 | 4,328 | 0 | 0 |
+| Related studies take turns | 58,664 | 49,596 of 66,900 | 1,546 | 3,608 | 1,561 | 0 |
+
+**These runs show that the fix broke nothing, and not that it mended the leak.** Seed 5784 now takes another path, and has no restore. With the sharing of teams switched off, 999 histories of the second kind still found no leak. The evidence for the fix is the four tests in `lost_teams.rs`. One was the expected failure, and the other three fail without the sharing.

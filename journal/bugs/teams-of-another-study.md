@@ -23,4 +23,4 @@ We had rejected this part, because a lost revision that adds a hospital can then
 
 **A mistake on the way.** At first, being named while outside the study counted as that site's exposure for good. It could then join by a revision that exposed nobody, and get a team with sites whose sums were known. An older test caught that. Such a site now counts as unexposed again when it is let in.
 
-**The tests** are the last four in the ledger's `lost_teams.rs`. The solver has lost its excuse, and has a second kind of history, in which the studies of a family take turns. [Its page](../solving.md) has the results.
+**The tests** are the last four in the ledger's `lost_teams.rs`. The solver has lost its excuse, and has a second kind of history, in which the studies of a family take turns. [Its page](../solving.md#the-third-run) has the results.
