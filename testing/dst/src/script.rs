@@ -119,6 +119,8 @@ pub enum Script {
     ThinLinks,
     /// With a long time box, a site drops out without a word before it uploads, and then its node is down for half a minute.
     DropoutOfADeadNode,
+    /// The same, but the node may restart at once.
+    DropoutOfARestartedNode,
     /// The same, but its node freezes for half a minute.
     DropoutOfAFrozenNode,
 }
@@ -202,7 +204,7 @@ impl Script {
                 time_box: LONG_TIME_BOX,
                 ..plan
             },
-            Self::DropoutOfADeadNode | Self::DropoutOfAFrozenNode => Plan {
+            Self::DropoutOfADeadNode | Self::DropoutOfARestartedNode | Self::DropoutOfAFrozenNode => Plan {
                 time_box: 100_000,
                 inclusion_hundredths: 100,
                 versions: 8,
@@ -316,6 +318,9 @@ impl Env {
                 | Script::FalseProofAmongAggregators
                 | Script::AggregatorsInAStorm,
             ) => None,
+            Some(Script::DropoutOfARestartedNode) => {
+                self.drop_a_site_out().map(|node| self.crash(node, aftermath))
+            }
             Some(Script::DropoutOfADeadNode) => self.drop_a_site_out().map(|node| {
                 self.crash(node, aftermath);
                 self.ailments_mut(node).down = self.now + 30_000;

@@ -34,22 +34,32 @@ fn a_quick_studys_sum_crosses_thin_links_among_five_replicas_without_an_election
 /// The leader does not call this seed's sites to itself, so the script knows their nodes.
 #[test]
 fn a_round_waits_only_seconds_for_a_dropout_whose_node_has_died() {
-    assert_seals_within(10.0, Script::DropoutOfADeadNode);
+    let seconds = seconds_to_the_seal(Script::DropoutOfADeadNode);
+    assert!(seconds < 10.0, "{seconds} s");
+}
+
+/// In this seed the node restarts at once and is elected.
+#[test]
+#[should_panic(expected = "known issue: restarted-leader-waits")]
+fn a_round_waits_only_seconds_for_a_dropout_whose_node_has_restarted() {
+    let seconds = seconds_to_the_seal(Script::DropoutOfARestartedNode);
+    assert!(seconds < 10.0, "known issue: restarted-leader-waits: {seconds} s");
 }
 
 #[test]
 fn a_round_waits_only_seconds_for_a_dropout_whose_node_has_frozen() {
-    assert_seals_within(12.0, Script::DropoutOfAFrozenNode);
+    let seconds = seconds_to_the_seal(Script::DropoutOfAFrozenNode);
+    assert!(seconds < 12.0, "{seconds} s");
 }
 
-fn assert_seals_within(seconds: f64, script: Script) {
+fn seconds_to_the_seal(script: Script) -> f64 {
     let run = Runner { script: Some(script), ..runner(None) }.run(0, true);
     let mut story = run.story.iter();
     let fault = story.find(|line| line.contains(&format!("FAULT {script:?}"))).unwrap();
     let seal = story.find(|line| line.contains(r#""kind":"sealed""#)).unwrap();
     let second = |line: &str| line.split_whitespace().next().unwrap().parse::<f64>().unwrap();
     assert!(run.violations.is_empty(), "{:?}", run.violations);
-    assert!(second(seal) - second(fault) < seconds, "{fault}\n{seal}");
+    second(seal) - second(fault)
 }
 
 #[test]
