@@ -68,7 +68,7 @@ So a release that keeps the protocol and the format needs no stop. [The known is
 | `make wheel` | One file of 35 MB, for glibc 2.28 |
 | The README's study, installed from that wheel outside the checkout | 20 versions, and an AUROC of 0.9998 |
 | The same, installed from a local git URL | 20 versions, and an AUROC of 0.9997 |
-| `make arm-test`, under QEMU | All 38 tests pass. It was their first run since ring rows entered the protocol. |
+| `make arm-test`, under QEMU | All 38 tests pass. They had not run since ring rows entered the protocol. We ran them again ten minutes before the freeze. |
 
 These ran on commits of the last two hours before the freeze, and not on the last one. The builds shared their compiled dependencies.
 
