@@ -43,7 +43,7 @@ The question about `buffers` stays, since a server optimizer spoils a buffer in 
 
 The old node, agent and verifier refuse the new data with the messages that the guide lists.
 
-The product needed no change. The guide did: it began with a `study pause` that names no study, which fails on a cluster with several.
+We played it three times, the last with a test build of the final code. The product needed no change. The guide did: it began with a `study pause` that names no study, which fails on a cluster with several.
 
 Our one wrong guess was in the script. A study with noise always waits out its time box, so its first run stood still for five minutes.
 
@@ -85,3 +85,15 @@ Only two switches that are off by default said why, and named their entry here. 
 
 A search for runs of six like lines that this release added found 18 pairs outside the frozen crates, apart from boilerplate. We merged two: the answers to a failed upload of code and of a first model, and a loop in two tests.
 The others are signatures and lists of fields, test code and benchmarks, or conversions between types that only look alike because one is frozen.
+
+## The samples
+
+They were written from the final code, and the `.tsv` files came out as they were. The stored alliance now also has a lead's study under a mandate, with signed code, two teams and a revision. It was killed in its third round, when only one team had been accepted. Its four tests pass.
+
+To write them again before the release is published, move the folder back first:
+
+```sh
+git mv testing/samples/stored/0.6.0 testing/samples/stored/unreleased
+make samples
+git add testing/samples/stored && git mv testing/samples/stored/unreleased testing/samples/stored/0.6.0
+```
