@@ -233,6 +233,7 @@ These entries have the measurements of their day, and the tuning that followed. 
 - [The passes over a large model](passes-over-the-model.md)
 - [A site's way from the save to the trainer, and back](the-sites-passes.md)
 - [The nodes' way to a saved version](nodes-passes.md)
+- [The last waits of a large round on one machine](large-rounds.md)
 - [Release 0.4.0, timed](release-0.4.0-timed.md)
 - [Hundreds of sites on one machine, with streaming](many-sites-timed.md)
 - [Runs on separate machines, one by one](fleet-runs.md)

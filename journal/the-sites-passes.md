@@ -63,7 +63,7 @@ Other ranks still get the model through Python's encrypted sockets, which takes 
 ## What went wrong
 
 **Making the update's room on the receiving thread** took an agent with 20,000 tensors from 466 MB to between 650 and 730. Each round's update went to another of glibc's heaps, and the last one's stayed. It is now made on one thread, and the agent takes 438 MB.
-Sharing 250,000 tiny tensors among threads likewise raised 302 MB to 344. Those stay on one thread, and take 298 MB, so [that bug](bugs/many-tensors.md) is as it was.
+Sharing 250,000 tiny tensors among threads likewise raised 302 MB to 344. Those stay on one thread, and take 298 MB, so they add nothing to [that bug](bugs/many-tensors.md).
 
 ## What sending again costs
 
