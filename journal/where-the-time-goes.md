@@ -413,6 +413,28 @@ A busy link then excused half a second, and now excuses 2 s. We did not run the 
 
 ## On one machine
 
+**With four sites and 100M parameters, a round takes 2.67, 2.57 and 2.57 s, which is 0.18 to 0.20 of FLARE's time. The goal of 0.25 is met.** FLARE took 15.1, 13.1 and 13.6 s in turn with it, the last as `chunked`. That is `5d33a42f`, after [the last changes](large-rounds.md), on 32 quiet cores with AVX2. Every last model was checked.
+Release 0.5.0 should have taken turns too, but we gave its script an option that it lacks. Its figures are [from an earlier run](#before-the-last-changes). A node's peak was 0.83 to 0.88 GB, and a site's with its trainer 1.10, 1.10 and 1.28.
+
+The stages are from one further run with `bench/flare/stages.py`, whose rounds took 3.1 s. Each ends when its last site or node does. The floors are one pass through memory or over the link, unless another is named.
+
+| Stage, s | Three rounds | Floor | Why it is above twice its floor |
+|---|---|--:|---|
+| Download and apply | 0.42, 0.40, 0.35 | 0.11 | One thread of the agent takes the step's 216 MB at about 0.9 GB/s, which is more than a hospital's link gives. The hash follows, and a follower's sites are invited up to 0.1 s late. |
+| To the trainer | 0.28, 0.21, 0.19 | 0.07 | The model is copied four times, so that the trainer can change neither the agent's file nor its own original. |
+| Train | 0.10, 0.14, 0.14 | 0.07 | |
+| Submit | 0.33, 0.27, 0.17 | 0.07 | Both ends copy, and the sites that came first are encoding on the same cores. Other runs had 0.13 to 0.17. |
+| Encode, mask, prove and send | 1.23, 1.25, 1.25 | 0.8, which is our processor time on all cores | |
+| Verify and store | 0.14, 0.08, 0.08 | 0.05, for one proof | |
+| Unmask and check | 0.27, 0.26, 0.26 | 0.1 | [Three passes in a row](large-rounds.md#what-we-did-not-build), on 15 to 22 cores |
+| Step and write | 0.43, 0.46, 1.61 | 0.36, for the disk | This machine's disk falls from 3 GB/s to between 0.4 and 1 after some 20 GB. |
+
+**At 1 GB, `study start` takes 2.1 s,** against a floor of 1. Founding the cluster is about 0.35 s of that, the command's own checks 0.15, and the one connection 1.3.
+**The first version at 1 GB took 19.5 s from its invitation,** against a floor of 9 and 37 in release 0.5.0. That is one run, and the disk had slowed: the next round took over 10 s, of which 4.4 went to stepping and writing.
+An earlier run took 37 s, on a machine whose memory had never been touched. In it, one site got the model 6 s after the others, we think because its replica was still fetching it.
+
+### Before the last changes
+
 Release 0.5.0 and `40b9a5d4` took turns on 32 quiet cores without IFMA, with `bench/flare/compare.py`. Every last model was checked. FLARE ran beside the new build, twice as `streamed` and once as `chunked`.
 
 | A round, s | 0.5.0 | Now | FLARE | Of FLARE's time | Goal |
@@ -420,7 +442,7 @@ Release 0.5.0 and `40b9a5d4` took turns on 32 quiet cores without IFMA, with `be
 | 4 sites, 100M parameters | 8.97, 7.87, 8.74 | 4.56, 3.57, 3.69 | 14.1, 13.7, 13.9 | 0.27 | 0.25 |
 | 9 sites, 1,000 parameters | 0.074, 0.074, 0.079 | 0.066, 0.069, 0.067 | 0.417, 0.408, 0.411 | 0.16 | 0.10 |
 
-Both goals are missed. A site's peak memory in the first row rose from 1.05 to 1.07 GB to 1.10 to 1.19, and a node's from 0.74 to 0.81 GB to 0.87 to 0.94.
+Both goals were missed. A site's peak memory in the first row rose from 1.05 to 1.07 GB to 1.10 to 1.19, and a node's from 0.74 to 0.81 GB to 0.87 to 0.94.
 In one run of `every_gradient`, a version took 1.10 s beyond its training in the median, against a goal of 1. It sent 13.5 bits for each parameter at a `precision` of 0.02. [`short_rounds`, `satellites` and `consortium`](slowest-versions.md#short-rounds-beside-release-050) were timed later.
 
 ### `flat_out` takes 2.2 times as long as in the first version
@@ -437,3 +459,5 @@ The goal is 1.5 times, and release 0.5.0 took 5.8. The first version, `dfb7a2d`,
 
 **What stands in the way is the sites' processor time.** A version needs about 770 CPU seconds, which is 24 s of all 32 cores, so nothing waits. The goal allows 510. Free proofs would just reach it.
 The figures include version 1's attempt for samples. In a profile with 30 sites, the kernel took 37%, half of it to zero fresh pages, and a third of those were for the simulator's making of updates. Keys, shares and signatures cost each of 300 sites about 0.15 s, whatever the model's size.
+
+[The last changes](large-rounds.md#each-change) took a third off the kernel's time with 45 sites, which is 6% of the whole. At full size that did not show: in one run of `5d33a42f`, which was not in turn with another build, version 3 took 26.4 s. With 45 sites the kernel now has 14% of the time, so what is left is the encoding and the proofs.
