@@ -224,7 +224,7 @@ These entries have the measurements of their day, and the tuning that followed. 
 - [Where the time goes at full size](where-the-time-goes.md)
 - [The first version's figures](first-version.md)
 - [The targets up to release 0.3.0, met and missed](targets.md)
-- [Figures from before release 0.4.0](earlier-figures.md)
+- [Figures of release 0.4.0 and before](earlier-figures.md)
 - [The benchmark, run by run](benchmark-runs.md)
 - [The baseline for 0.4.0](baseline.md)
 - [What proven uploads cost](cost-of-proofs.md)

@@ -1,4 +1,4 @@
-# Figures from before release 0.4.0
+# Figures of release 0.4.0 and before
 
 The manual has only [the present release's figures](../docs/performance.md). These stood there before, and have not been measured again. [The old targets](targets.md) have more.
 
@@ -144,3 +144,55 @@ Builds name no processor. The cipher, the hash, the curve and our own loops choo
 **Arm has only been emulated, so it has no figures.** Commit `d1e7db5` was cross-compiled for `aarch64-unknown-linux-gnu` with Debian's Rust 1.96, in the `dev` profile and with no warning.
 Under `qemu-aarch64`, three nodes and three sites saved two versions with the right weights. Both sets of test vectors matched, and the tests of the encoding,
 the optimizers, compact steps and the site's state machine passed. The other tests have not run there.
+
+## Release 0.4.0
+
+### Rounds
+
+The simulated sites and three replicas run the real software on one 32-core AMD EPYC machine. Its processor lacks the IFMA instructions that halve a proof's cost.
+Each cell is the range of three runs, in which the releases took turns and every saved step was checked. Scenarios that mostly wait [ran side by side](release-0.4.0-timed.md). To play a scenario, or to compare two builds:
+
+```sh
+cargo build --release && target/release/wardround sim scenarios/NAME.toml --report report.json
+make bench BENCH="--only NAME --against OTHER_BINARY"
+```
+
+| Scenario | Figure | 0.4.0 | 0.3.0 |
+|---|---|---|---|
+| `consortium`: 12 sites, 109M parameters, 10 s of training | Round 3, s | 31.2 to 31.5 | 48 to 51 |
+| | The same at `precision = 0.1`, in one run | 25.2 | |
+| | Round 1, s | 48 to 49 | 59 to 60 |
+| | From the last upload to the save, s | 1.4 to 1.5 | 8.5 to 11 |
+| | Bits for each parameter | 23.1 up, 9.7 down | 32 up |
+| | A node's peak memory, GB | 0.70 to 0.72 | 3.3 |
+| | A node's peak scratch space, GB | 3.7 to 4.3 | 0.6 to 1.4 |
+| | A site's CPU time a round, s | 31 to 33 | 3.1 to 4.0 |
+| `slow_transfers`: transfers outlast the time box | Training kept | 78% to 79% | 43% |
+| | Five versions, s | 77 | 75 |
+| `far_rounds`: a tiny model between regions | The median round, s | 0.49 | 1.7 to 1.8, or 1.6 alone |
+| `small_rounds`: 24 sites and a tiny model | Versions a second | 9.4 to 10.4 | 6.4 to 8.5 |
+| `flat_out`: 300 sites prove 20M parameters on those 32 cores | Round 2, s | 69 to 70 | 14 to 15 |
+| `failover`: 300 sites, a small model and six faults | Eight versions, s | 45 to 46 | 41 to 42 |
+| | The pause when the leader dies, s | 1.1 to 1.2 | 1.0 to 1.1 |
+
+With 300 sites and full links, [six aggregators](aggregators-take-uploads.md#measurements) beside three replicas carried 1.6 to 1.9 times the bytes a second. A small study's average round took [1.3 to 1.7 times as long](beside-a-large-study.md) beside a large study as alone.
+
+At 150 ms and 50 Mbit/s between the replicas, [100 rounds had no election](bugs/needless-elections.md). In one run, a replica with a link of 20 Mbit/s [slowed only the first round](thin-link.md).
+
+### Faults
+
+In [`soak`](soak.md), ten small studies save 1,000 versions each beside one of 20M parameters, with no operator. These are the small studies' delays in one run.
+
+| Fault | Times | Median, s | Worst, s |
+|---|---|---|---|
+| The leader dies | 100 | 1.1 | 1.7 |
+| A hospital reboots in half a second | 100 | 0.6 | 1.1 |
+| A follower's disk fills | 1 | 0.0 | 0.0 |
+| A hospital spoils a sum | 1 | 0.4 | 0.4 |
+
+On four machines, [21 power cuts and 6 partitions](real-power-cuts.md) cost a study of 20M parameters no round.
+
+### Algorithms
+
+With twelve sites and 1.26 million records on that machine, [single runs](timing-the-algorithms.md) took 6 s for logistic regression, 9 s for Cox regression, 8 s for a Table 1 and 21 s for 60 rounds of SCAFFOLD.
+A boosted tree of depth 6 on 183 features took 3.8 s, so 200 should take about 13 minutes.
