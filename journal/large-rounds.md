@@ -36,7 +36,7 @@ On a link of 1 Gbit/s no copy is that fast, so [they yield as before](streamed-u
 | Hashing a run of arriving chunks on several threads | Nothing: 0.09 s to the receipt against 0.08. |
 | Letting each of glibc's heaps keep 8 MiB, where it keeps 2 | 1.3 million faults in place of 2.3, and 2 s of the kernel's 42. A node's peak was 0.97 GB against 0.83 to 0.89, so we left it. |
 
-**One failure is unexplained.** The test that a node holds no model which it only moves failed once after these changes, at 183 MB against 160, in an unoptimized build on a very busy machine. We found no cause. In five further starts of that study, a node grew by 32 to 42 MB, and in four of an earlier build by 34 to 39.
+The test that a node holds no model which it only moves fails in a wholly unoptimized build, with these changes (179 and 183 MB against 160) and without them (181). Such a program's own pages are 75 to 96 MB of that. It passes with the release build.
 
 We first guessed that TLS handed the server one record of 16 kB at a time. Its source shows that it fills the buffer.
 
