@@ -21,7 +21,7 @@ from numpy.typing import NDArray
 EXAMPLES = Path(__file__).parents[1] / "examples"
 Vector = NDArray[np.float32]
 SIGMA = np.log(20) / 2.326
-"""The brief's long tail: the 99th percentile takes 20 times the median."""
+"""A long tail: the 99th percentile takes 20 times the median."""
 
 
 @dataclass
