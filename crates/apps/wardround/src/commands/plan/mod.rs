@@ -86,7 +86,7 @@ pub struct Args {
     /// Count whoever delivers and not whole teams, as with accepted_risks = ["changing_sites"]
     #[arg(long)]
     changing_sites: bool,
-    /// The coordinator's replicas. Aggregators take no uploads, so leave them out
+    /// The coordinator's replicas. The estimate leaves aggregators out
     #[arg(long, default_value_t = 3)]
     nodes: u32,
     /// Each node's link
