@@ -280,6 +280,7 @@ These entries have the measurements of their day, and the tuning that followed. 
 - [The chunk store under real power cuts](real-power-cuts.md)
 - [Random worlds and long studies](long-runs.md)
 - [The soak test](soak.md)
+- [The last sweeps of release 0.6.0](last-sweeps-of-0.6.0.md)
 - [Checking that each test of an attack can fail](removing-fixes.md)
 - [The final check](final-check.md)
 - [Fault tests that were changed](changed-tests.md)
