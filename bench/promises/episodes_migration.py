@@ -13,6 +13,7 @@ from trials import Trial
 def begin_with_the_old_release(stage: Stage, replicas: int, trials: list[Trial]) -> str:
     """Returns the new program."""
     new_program, stage.program = stage.program, str(stage.old_program)
+    stage.began_old = True
     stage.begin(replicas, trials)
     return new_program
 
