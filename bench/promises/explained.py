@@ -4,7 +4,7 @@
 CAUSES = {
     ("gone-and-a-power-loss", "progress.goes_on"): "power-loss-with-one-gone",
     ("power-and-a-lost-disk", "progress.goes_on"): "power-loss-with-one-gone",
-    ("two-disks-lost", "progress.goes_on"): "empty-folder-beside-old-disk",
+    ("two-disks-lost", "progress.commands_succeed"): "empty-folder-beside-old-disk",
     ("false-words", "counted.healthy_site"): "honest-neighbour-benched",
     ("broken-validation", "counted.healthy_site"): "benching, in spec/scheduling.md",
 }

@@ -154,9 +154,10 @@ class Machine:
 
     def _strike(self, fault: Fault, disk: str, end: float) -> None:
         if fault.action == "fill":
+            disks.fill(self.disk / "filler")
             while now() < end:
-                disks.fill(self.disk / "filler")
                 time.sleep(0.05)
+                disks.fill(self.disk / "filler")
             (self.disk / "filler").unlink()
         elif fault.action in BLOCKED_PORTS:
             self._block("add", fault.action)
