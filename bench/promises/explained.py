@@ -6,6 +6,7 @@ CAUSES = {
     ("power-and-a-lost-disk", "progress.goes_on"): "power-loss-with-one-gone",
     ("two-disks-lost", "progress.commands_succeed"): "empty-folder-beside-old-disk",
     ("false-words", "counted.healthy_site"): "honest-neighbour-benched",
+    ("slow-proof", "counted.healthy_site"): "honest-neighbour-benched",
     ("broken-validation", "counted.healthy_site"): "benching, in spec/scheduling.md",
 }
 
