@@ -284,7 +284,7 @@ These entries have the measurements of their day, and the tuning that followed. 
 - [Checking that each test of an attack can fail](removing-fixes.md)
 - [The final check](final-check.md)
 - [Fault tests that were changed](changed-tests.md)
-- [Fourteen independent checks of the promises, on real processes](promise-check.md)
+- [Fifteen independent checks of the promises, on real processes](promise-check.md)
 - [What release 0.3.0 changed](release-0.3.0.md)
 - [Making release 0.6.0](release-0.6.0.md)
 - [Rerunning the cases that lost data](reruns-of-lost-data.md)

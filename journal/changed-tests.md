@@ -2293,6 +2293,8 @@ Its maker changed these parts of `bench/promises`, and they have had no second r
 | `wrong-folder`, `broken-validation`, `revoked-auditor` and the gate | The operator founds the second cluster. The gate waits until no node tries its command on a saved version, and tells two gates in a row apart. The courier works beside a thousand connections. | Each failed by a fault of the driver. |
 | The search for secrets | It looks only for those secrets of which a whole aligned word is in the file. Any copy has one. | It took minutes beside a running study. It found 162 of 162 planted copies, at every alignment. |
 | Signed code | Its trainer writes beside its records, and not among them. | They are read-only now. |
+| `steps.as_the_optimizer_says`, and the old studies' files | A revision brings back its file's rate. An old study is revised without the new key `buffers`. | `migration` failed on both. The signed file takes the place of an amendment, and that key can change the first model. |
+| The timetable's full disk | It is filled even if its fault comes late. | The driver failed otherwise. |
 
 ## The last reading for release 0.6.0
 
@@ -2332,6 +2334,9 @@ All nine moves stand. The review of 0.5.0 confirms each argument, none is met in
 | `measured` in the simulators, `testing/checker` and the Python tests | Yes. The limit on such rounds is unchanged. |
 | One more bit with absent sites, the new digests, two more exposed sites in `lost_teams.rs`, and the tests' shells | Yes. Each is an exact expectation. |
 | The solver, and `cause-is-forgotten` | Stricter |
+| The script `dropout-of-a-dead-node` | **It was looser.** After a failure it kept the node down, so the failing case was no longer played. That case is back, as [an open bug's](bugs/restarted-leader-waits.md) strict expected failure. |
+| The script `thin-links`, `one_corrupted_word_in_the_first_round…` and `every_field_of_the_site_events…` | Yes. They reach the same paths under the same limits. |
+| `a_busy_link_excuses_…` | **Looser, as the product is.** A node with a busy link steps aside after calls of 2 s, and not of under one. An idle link is still excused nothing. |
 
 ## Two scripts whose seeds had drifted
 

@@ -1,6 +1,6 @@
-# Fourteen independent checks of the promises, on real processes
+# Fifteen independent checks of the promises, on real processes
 
-There have been fourteen such checks. [The fourteenth](#the-fourteenth-check) has the latest verdict for each promise. This page begins with the first. [The second](#the-second-check) added several studies, differential privacy, separate machines and real power loss, and found one broken promise. [The third](#the-third-check) was made on the first release, and can be repeated.
+There have been fifteen such checks. [The fifteenth](#the-fifteenth-check) has the latest verdict for each promise. This page begins with the first. [The second](#the-second-check) added several studies, differential privacy, separate machines and real power loss, and found one broken promise. [The third](#the-third-check) was made on the first release, and can be repeated.
 
 The release build of commit 6d028b0 was checked against the project's requirements and documents. The driver and the checker were written from the documents, apart from
 the system and from `testing/checker`. Eight seeds were each run once, and none broke a promise that was checked.
@@ -1059,10 +1059,58 @@ Of the episodes' spoiled records, only the four new ones were played. Each was n
 
 ### Faults of the fourteenth check itself
 
-[The changed rules](changed-tests.md#the-fourteenth-independent-check) have had no second reader.
+[The changed rules](changed-tests.md#the-fourteenth-independent-check) have since had two second readers.
 
 - **`cheats-behind-aggregators` cannot finish as it stands.** Its aggregator answers 503, as it should for uploads under 4 MiB, and turned pieces have shortened them. With 2,200,000 values in place of 1,600,000 it broke no rule, and that is the run counted above. The change is on the branch `checker-aggregators`.
 - `optimizers` failed a rule that ended a training at any amendment. The manual ends it only if the trainers' inputs change. Under the mended rule, the same record breaks nothing.
 - The old rules would have excused a new training after any attempt with samples. They no longer do.
 - `one-agent-for-all` waited for a round of a stopped study, and the first runs of `own-optimizer-states` and `mandate` tripped over the driver. Each was mended and played again.
 - The timetable could not sign its noised study, since signing now asks for `running_variances`. Its study file has that line now.
+
+## The fifteenth check
+
+This is the check of release 0.6.0, on a release build of commit `ec287600`. Only help texts changed in the programs after it. Its maker wrote none of the system and none of the fixes.
+It adds nine episodes. Seven have models of 1.6 million values, beside dropouts, lost sums, going back, a cheat, noise, float16, a revision of signed code with a restore, and one agent for all studies. Two have a mandate under such agents.
+One command now spreads the whole check over given cores, and tells explained failures from others.
+
+**The runs show no new loss, wrong answer or leak.** JUDGED of the 152 episodes were judged, with seed 1501. They saved about 6,000 versions through over 960 kills, 160 losses of power on disk images and 240 empty disks. The worst error of a step was 8.1e-4.
+**Six episodes and both full timetables failed at first,** on a machine with 20 to 40 times more work than cores and a saturated disk. So this check does not show that the limits on time hold.
+
+| Verdict | Promises | Why, or how far |
+|---|---|---|
+| **Broken** | B6, B7, B13, R3 | In seven episodes, [a restore withdraws what followed its backup](bugs/every-copy-lost.md). The threat model now leaves that fault out. They held apart from that. |
+| **Broken** | B15, D16, R1 | Replicas [wait for an operator after a loss of power with one gone](bugs/power-loss-with-one-gone.md), in two episodes and in the timetable with five. They also wait [with one empty disk and one old one](bugs/empty-folder-beside-old-disk.md). |
+| **Broken** | D15, R1 | [An honest neighbour of two silent cheats is benched](bugs/honest-neighbour-benched.md), in `false-words` and `slow-proof`. In `broken-validation` an honest site sits out after a rejected model, as the manual says. |
+| **Failed once** | B1, B4, B7, B15, D4, D8, D15, D16, N2, R1, R3, R4 | In the crowded runs below |
+| Held in part | B8, B16, D22, D33, D35, D38 to D41, N142 | Only as far as a record shows. No known leak was played, no coordinator lied, and no cheat spoiled a wide attempt of a large model. |
+| Not checked | N3 to N15, N27, N28, N141 | They need a check by hand or a simulator. The heavy workload did not run. |
+| Held | All others that have not ended | N1 and N22 through the migrations and the large models. N133 now holds after a restart of all nodes. No episode voided a batch, so D6 held only in its other rules. |
+
+### The runs that failed without a known issue
+
+The crowded machine is the likely cause of each, but that is not proven.
+
+| Run | What failed | Afterwards |
+|---|---|---|
+| The timetable with three replicas | Eight gaps between versions were 45 to 71 s. Three were first versions, whose studies the driver began after 23 to 36 s. In the others all nodes were struck three times in a row, and the driver took up to 13 s over one loss of power. One healthy site missed a round during a change of nodes. Every other rule held, for 121 versions. | TT3 |
+| The timetable with five replicas | One disk was emptied, and all lost power 6 s later, before it had caught up. That is the known wait. The driver has no operator for it, so **nothing else in that record could be judged.** | TT5 |
+| `upgrade` | Release 0.5.0 started on a folder on which the new one had run for one second, probably too short to upgrade it. Two of 195 last downloads got no answer in 5 s. | It held once more with its seed. |
+| `ranges-of-three` | Two of 75 last downloads got no answer. Other replicas served those versions, as in `upgrade`. | Not repeated. It held on `db0ca29e`. |
+| `ranges-with-named-sums` and `quick-rounds-of-three` | After all nodes had died, the second version took 56 and 49 s, against 45. | Not repeated |
+| `finished-studies` | A restored cluster was ready after 31 s, against 30. | It held once more with its seed. |
+| `mandate-expires` | The setup took 66 of the mandate's 75 s, so her study saved no version, and the checker could not tell its first model's hash. | It held once more with its seed. |
+
+From the eighteenth minute on, the runs kept their folders in memory, to spare the disk. Disk images still dropped what was not synced.
+**That change was badly made.** It freed the ports of episodes that were still running. A second run of the timetables took some, and so spoiled itself, `quick-rounds-of-five` and `ranges-of-five`. FIVE
+
+### Before the freeze
+
+On two earlier builds of the same day, over 110 episodes were judged, with no new loss, wrong answer or leak. They found these things:
+
+- Four of the five migrations from 0.3.0 and four other episodes failed by [faults of the driver](changed-tests.md#the-fifteenth-independent-check), as did signed code once its records were read-only.
+- A large study repeated an attempt when a team dropped out after the measuring. That no longer shows since plans are fitted to their cohort.
+- The manual did not say that a revision takes the place of an amendment, and was wrong on when benching begins.
+- Adding `buffers = []` to the file of a study of 0.3.0 can make signing say that a revision cannot change the model. The unchanged file works.
+
+Only three of the episodes' 157 spoiled records were played, and each was noticed. The timetable's were not.
+An episode takes about 100 s of a processor, so the whole check needs about five hours of one. We guessed that 16 cores would do it in 22 minutes, but the disk was the limit: 71 runs ended in the first 16 minutes, and about 70 in the next eight, in memory.
