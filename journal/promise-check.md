@@ -1073,8 +1073,8 @@ This is the check of release 0.6.0, on a release build of commit `ec287600`. Onl
 It adds nine episodes. Seven have models of 1.6 million values, beside dropouts, lost sums, going back, a cheat, noise, float16, a revision of signed code with a restore, and one agent for all studies. Two have a mandate under such agents.
 One command now spreads the whole check over given cores, and tells explained failures from others.
 
-**The runs show no new loss, wrong answer or leak.** JUDGED of the 152 episodes were judged, with seed 1501. They saved about 6,000 versions through over 960 kills, 160 losses of power on disk images and 240 empty disks. The worst error of a step was 8.1e-4.
-**Six episodes and both full timetables failed at first,** on a machine with 20 to 40 times more work than cores and a saturated disk. So this check does not show that the limits on time hold.
+**The runs show no new loss, wrong answer or leak.** All 152 episodes were judged, with seed 1501. Of those, 133 broke no rule, and 13 only by a known issue or limit. They saved 6,100 versions through 1,038 kills, 205 losses of power on disk images and 269 empty disks. The worst error of a step was 8.1e-4.
+**Six episodes and both full timetables failed at first,** on a machine with 20 to 40 times more work than cores and a saturated disk. So the limits on time are shown only by the other episodes, and by two shorter timetables.
 
 | Verdict | Promises | Why, or how far |
 |---|---|---|
@@ -1092,8 +1092,8 @@ The crowded machine is the likely cause of each, but that is not proven.
 
 | Run | What failed | Afterwards |
 |---|---|---|
-| The timetable with three replicas | Eight gaps between versions were 45 to 71 s. Three were first versions, whose studies the driver began after 23 to 36 s. In the others all nodes were struck three times in a row, and the driver took up to 13 s over one loss of power. One healthy site missed a round during a change of nodes. Every other rule held, for 121 versions. | TT3 |
-| The timetable with five replicas | One disk was emptied, and all lost power 6 s later, before it had caught up. That is the known wait. The driver has no operator for it, so **nothing else in that record could be judged.** | TT5 |
+| The timetable with three replicas | Eight gaps between versions were 45 to 71 s. Three were first versions, whose studies the driver began after 23 to 36 s. In the others all nodes were struck three times in a row, and the driver took up to 13 s over one loss of power. One healthy site missed a round during a change of nodes. Every other rule held, for 121 versions. | A shorter one, with 22 faults in place of 34, broke no rule. It had 274 versions, and gaps of up to 19 s. |
+| The timetable with five replicas | One disk was emptied, and all lost power 6 s later, before it had caught up. That is the known wait. The driver has no operator for it, so **nothing else in that record could be judged.** | A shorter one, with other faults, broke no rule. It had 254 versions, and gaps of up to 20 s. |
 | `upgrade` | Release 0.5.0 started on a folder on which the new one had run for one second, probably too short to upgrade it. Two of 195 last downloads got no answer in 5 s. | It held once more with its seed. |
 | `ranges-of-three` | Two of 75 last downloads got no answer. Other replicas served those versions, as in `upgrade`. | Not repeated. It held on `db0ca29e`. |
 | `ranges-with-named-sums` and `quick-rounds-of-three` | After all nodes had died, the second version took 56 and 49 s, against 45. | Not repeated |
@@ -1101,7 +1101,7 @@ The crowded machine is the likely cause of each, but that is not proven.
 | `mandate-expires` | The setup took 66 of the mandate's 75 s, so her study saved no version, and the checker could not tell its first model's hash. | It held once more with its seed. |
 
 From the eighteenth minute on, the runs kept their folders in memory, to spare the disk. Disk images still dropped what was not synced.
-**That change was badly made.** It freed the ports of episodes that were still running. A second run of the timetables took some, and so spoiled itself, `quick-rounds-of-five` and `ranges-of-five`. FIVE
+**That change was badly made.** It freed the ports of episodes that were still running. A second run of the timetables took some, and so spoiled itself, `quick-rounds-of-five` and `ranges-of-five`. Those two broke no rule when they were played again. The full timetables were not played again, for lack of time.
 
 ### Before the freeze
 
