@@ -2282,7 +2282,8 @@ Beyond the design, the manual now admits two more things about large tensors. Th
 
 ## The fifteenth independent check
 
-Its maker changed these parts of `bench/promises`, and they have had no second reader. No limit, seed or workload changed.
+Its maker changed these parts of `bench/promises`. No limit, seed or workload changed.
+A second language model read the changes to the rules, the stage and the older episodes, and ran none. It found them as strict, apart from the 3 s around a revision, which it accepted: a site that has not approved is not invited. The search for secrets misses no copy of one that has at least 15 bytes.
 
 | Rule or episode | Change | Why |
 |---|---|---|

@@ -78,3 +78,16 @@ The seeds and the build are the largest shares, so we built `wardround-dst` in t
 
 **We dropped the line tables, and kept the assertions.** Those include openraft's checks of its own state, which a test of faults should have. The release profile has none of ours either, and no checks for overflow.
 Even that profile would save only a quarter of the seeds' time, which is under a minute of the whole run. So 14 minutes would take fewer seeds or fewer checks, and we chose neither.
+
+The build also has a thin end. In a fresh clone of `fe71415f`, its last 90 s used few cores, and the fuzzer's test program compiled alone for the last 44. No test can start before that. We did not try to shorten it.
+
+## A run beside the promise check
+
+A fresh clone of `ec287600` ran beside the whole promise check, at 20 to 40 times more work than cores. We stopped its Rust tests, and ran the 2,580 that are not seeds, scenarios, floods or models of recovery by themselves, which passed. Four tests failed, and all four are unchanged.
+
+| Test | What happened |
+|---|---|
+| `test_new_code_takes_one_command_to_start_and_one_at_each_of_six_hospitals` | The first version took 13.7 s, against 10. |
+| `test_one_migrated_folder_beside_empty_ones_starts_no_cluster` | `status` gave the advice for two silent nodes. The test asks without waiting for them to start. |
+| `a_saved_version_survives_losing_one_disk_while_a_majority_is_down` | Stopping the run lost its message. It passed when we ran it again to see that, so we do not know which check failed. |
+| `each_tensor_stays_accurate_through_jumps_of_scale_and_bad_trainers` | It failed twice, and the message of the second time shows one repeated training. Six runs of its scenario with less load had none. Our guess is a dropout whose place went to another site. |
