@@ -234,6 +234,7 @@ These entries have the measurements of their day, and the tuning that followed. 
 - [A site's way from the save to the trainer, and back](the-sites-passes.md)
 - [The nodes' way to a saved version](nodes-passes.md)
 - [The last waits of a large round on one machine](large-rounds.md)
+- [Release 0.6.0, timed, and its targets](release-0.6.0-timed.md)
 - [Release 0.4.0, timed](release-0.4.0-timed.md)
 - [Hundreds of sites on one machine, with streaming](many-sites-timed.md)
 - [Runs on separate machines, one by one](fleet-runs.md)
