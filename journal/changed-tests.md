@@ -2347,3 +2347,12 @@ Both tests keep their seeds, limits and assertions.
 |---|---|
 | `thin-links` | Its study has five versions in place of three. The fault waits for the last round's sum to go in the log, and a simulated third round may use accumulators, whose sums do not. So it no longer struck. |
 | `dropout-of-a-dead-node` | The node stays down for 30 s. It used to draw that time, and this seed had come to restart it at once and elect it. That run sealed after 15 s against a limit of 10, and [the product still takes that long there](short-polls.md#giving-the-time-back). |
+
+## Two failures of a fresh clone of 0.6.0
+
+A fresh clone of `fe71415f` passed every other test.
+
+| Test | What failed | Change |
+|---|---|---|
+| `a_late_poll_gets_the_model_with_its_invitation_but_only_while_a_majority_answers` | The leader gave the model after both followers had been sent `SIGSTOP`. We infer that one still answered, since `kill` returns before a process has stopped. | The rig now waits until the node has stopped. The test and its assertion are unchanged. |
+| `a_round_waits_only_seconds_for_a_dropout_whose_node_has_restarted` | This expected failure had been committed without a run, and its seed no longer showed the bug. | It takes the worst of twelve seeds, that one included. |

@@ -8,4 +8,4 @@
 
 **The planned fix.** Its peers kept running, and could tell it when they last saw each site. We have not built that.
 
-**The test** is `a_round_waits_only_seconds_for_a_dropout_whose_node_has_restarted` in [`scripted.rs`](../../testing/dst/tests/seeds/scripted.rs). It is the script, seed and limit of the test that found the bug. That test had been [changed to keep the node down](../changed-tests.md#two-scripts-whose-seeds-had-drifted), so both cases now have one.
+**The test** is `a_round_waits_only_seconds_for_a_dropout_whose_node_has_restarted` in [`scripted.rs`](../../testing/dst/tests/seeds/scripted.rs). It has the script and limit of the test that found the bug. Its one seed no longer elects that node, so it plays twelve, of which two do. That test had been [changed to keep the node down](../changed-tests.md#two-scripts-whose-seeds-had-drifted), so both cases now have one.

@@ -34,26 +34,27 @@ fn a_quick_studys_sum_crosses_thin_links_among_five_replicas_without_an_election
 /// The leader does not call this seed's sites to itself, so the script knows their nodes.
 #[test]
 fn a_round_waits_only_seconds_for_a_dropout_whose_node_has_died() {
-    let seconds = seconds_to_the_seal(Script::DropoutOfADeadNode);
+    let seconds = seconds_to_the_seal(Script::DropoutOfADeadNode, 0);
     assert!(seconds < 10.0, "{seconds} s");
 }
 
-/// In this seed the node restarts at once and is elected.
+/// In some of these seeds the node restarts at once and is elected.
 #[test]
 #[should_panic(expected = "known issue: restarted-leader-waits")]
 fn a_round_waits_only_seconds_for_a_dropout_whose_node_has_restarted() {
-    let seconds = seconds_to_the_seal(Script::DropoutOfARestartedNode);
+    let each = (0..12).map(|seed| seconds_to_the_seal(Script::DropoutOfARestartedNode, seed));
+    let seconds = each.fold(0.0, f64::max);
     assert!(seconds < 10.0, "known issue: restarted-leader-waits: {seconds} s");
 }
 
 #[test]
 fn a_round_waits_only_seconds_for_a_dropout_whose_node_has_frozen() {
-    let seconds = seconds_to_the_seal(Script::DropoutOfAFrozenNode);
+    let seconds = seconds_to_the_seal(Script::DropoutOfAFrozenNode, 0);
     assert!(seconds < 12.0, "{seconds} s");
 }
 
-fn seconds_to_the_seal(script: Script) -> f64 {
-    let run = Runner { script: Some(script), ..runner(None) }.run(0, true);
+fn seconds_to_the_seal(script: Script, seed: u64) -> f64 {
+    let run = Runner { script: Some(script), ..runner(None) }.run(seed, true);
     let mut story = run.story.iter();
     let fault = story.find(|line| line.contains(&format!("FAULT {script:?}"))).unwrap();
     let seal = story.find(|line| line.contains(r#""kind":"sealed""#)).unwrap();
