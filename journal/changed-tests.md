@@ -2356,3 +2356,5 @@ A fresh clone of `fe71415f` passed every other test.
 |---|---|---|
 | `a_late_poll_gets_the_model_with_its_invitation_but_only_while_a_majority_answers` | The leader gave the model after both followers had been sent `SIGSTOP`. We infer that one still answered, since `kill` returns before a process has stopped. | The rig now waits until the node has stopped. The test and its assertion are unchanged. |
 | `a_round_waits_only_seconds_for_a_dropout_whose_node_has_restarted` | This expected failure had been committed without a run, and its seed no longer showed the bug. | It takes the worst of twelve seeds, that one included. |
+
+A second language model found both as strict, and ran neither. It also found [a way to the first failure through wrong clocks](bugs/invitation-trusts-the-clock.md). The test's nodes share one clock, so that is the less likely cause.

@@ -15,4 +15,4 @@ We wrote no manifests for Kubernetes, since we could not try them. `python/tests
 
 ## GPUs
 
-`python/tests/on_a_gpu.py` trains signed code under each method of confinement, with data workers and with NCCL. No GPU was free on the day, so it has never run on one. Three of its 14 cases passed on processors, with the calls to CUDA taken out.
+`python/tests/on_a_gpu.py` trains signed code under each method of confinement, with data workers and with NCCL. No GPU was free in any of our tries, so it has never run on one. Three of its 14 cases passed on processors, with the calls to CUDA taken out.

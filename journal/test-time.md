@@ -91,3 +91,5 @@ A fresh clone of `ec287600` ran beside the whole promise check, at 20 to 40 time
 | `test_one_migrated_folder_beside_empty_ones_starts_no_cluster` | `status` gave the advice for two silent nodes. The test asks without waiting for them to start. |
 | `a_saved_version_survives_losing_one_disk_while_a_majority_is_down` | Stopping the run lost its message. It passed when we ran it again to see that, so we do not know which check failed. |
 | `each_tensor_stays_accurate_through_jumps_of_scale_and_bad_trainers` | It failed twice, and the message of the second time shows one repeated training. Six runs of its scenario with less load had none. Our guess is a dropout whose place went to another site. |
+
+A fresh clone of `fe71415f` took 24 min 45 s, with seeds beside it on about five cores, and its build beside the end of that run. [Two of its tests failed](changed-tests.md#two-failures-of-a-fresh-clone-of-060). The four above passed.

@@ -476,6 +476,7 @@ Independent tests of commit `93843a8` found most of these. Some came with the fi
 - [A node that is cut off shows its status to revoked members](revoked-staff.md)
 - [A node that is only somewhat slow does not step aside](slow-node-stays.md)
 - [A node that restarts and is elected waits up to 44 s for a dropout](restarted-leader-waits.md)
+- [With a wrong clock, a leader that is cut off can give a model to a site that was just revoked](invitation-trusts-the-clock.md)
 - [A node's memory grows with every version](memory-grows.md)
 - [A party that has reached only a thief since a rotation of the key still trusts the thief](thief-after-rotation.md)
 - [A restore with a fresh kit forgets the revocations and convictions after its backup](restore-forgets-revocations.md)
