@@ -1074,7 +1074,7 @@ It adds nine episodes. Seven have models of 1.6 million values, beside dropouts,
 One command now spreads the whole check over given cores, and tells explained failures from others.
 
 **The runs show no new loss, wrong answer or leak.** All 152 episodes were judged, with seed 1501. Of those, 133 broke no rule, and 13 only by a known issue or limit. They saved 6,100 versions through 1,038 kills, 205 losses of power on disk images and 269 empty disks. The worst error of a step was 8.1e-4.
-**Six episodes and both full timetables failed at first,** on a machine with 20 to 40 times more work than cores and a saturated disk. So the limits on time are shown only by the other episodes, and by two shorter timetables.
+**Six episodes and both full timetables failed at first,** on a machine with 20 to 40 times more work than cores and a saturated disk. Each held when it was [played again](#the-runs-that-failed-without-a-known-issue) with less load.
 
 | Verdict | Promises | Why, or how far |
 |---|---|---|
@@ -1101,7 +1101,10 @@ The crowded machine is the likely cause of each, but that is not proven.
 | `mandate-expires` | The setup took 66 of the mandate's 75 s, so her study saved no version, and the checker could not tell its first model's hash. | It held once more with its seed. |
 
 From the eighteenth minute on, the runs kept their folders in memory, to spare the disk. Disk images still dropped what was not synced.
-**That change was badly made.** It freed the ports of episodes that were still running. A second run of the timetables took some, and so spoiled itself, `quick-rounds-of-five` and `ranges-of-five`. Those two broke no rule when they were played again. The full timetables were not played again, for lack of time.
+**That change was badly made.** It freed the ports of episodes that were still running. A second run of the timetables took some, and so spoiled itself, `quick-rounds-of-five` and `ranges-of-five`. Those two broke no rule when they were played again.
+
+**We played the five runs that had no second result once more,** with the same program and seed, and with their folders in memory. This time the soak and some seeds ran beside them, and no suite of tests. Someone other than the checker's maker started them.
+Both full timetables, `ranges-of-three`, `ranges-with-named-sums` and `quick-rounds-of-three` broke no rule. The timetables saved 346 and 315 versions through 34 faults of nodes each, with gaps of up to 27 s. That supports crowding as the cause, and does not undo the first results.
 
 ### Before the freeze
 
