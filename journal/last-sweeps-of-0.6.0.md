@@ -5,11 +5,41 @@ That code is `ec287600`. We used its release build on one machine of 32 cores, w
 
 ## The final code
 
-The sweeps are not finished. So far, 2,125 seeds from 13000000 and 1000013000 have run, and none has failed. No world has been played on this code, and neither has the soak.
+**We missed the target: 11,189 seeds ran, and 58 worlds each way.** No check found a wrong model, a loss or a leak, and no process panicked. The load was between 80 and 1,300, and worlds could start during only about ten minutes.
+
+| What | Begun | Passed | Failed | Broken off when time was up |
+|---|--:|--:|---|---|
+| Seeds 13000000 to 13010629 | 10,630 | 10,630 | none | none |
+| Long seeds 1000013000 to 1000013558 | 559 | 559 | none | none |
+| Worlds 310000 to 310057 | 58 | 56 | 310023 | 310043 |
+| The same with `--teams` | 58 | 56 | none | 310043 and 310055 |
+
+We judge none of these to be a fault of the product. The three that were broken off were not checked.
+
+- **310023 ran out of its 210 s.** The simulator sends a forged upload only once, and this one met two slowed nodes. Its site then stayed online and owed its update. It has 41% of the records, so it is [worth the wait](../spec/scheduling.md#closing) of ten times the 19 s that the quorum took under that load.
+  The simulator gave up about 25 s before that wait would have ended. One replay saved both versions in 17 s, so the failure depends on timing.
+- **310043 [cannot end](../testing/sim/README.md#worlds-that-cannot-end),** with or without teams. In version 3 it multiplies a tensor by 20, which takes most of its values to `max_abs_update`, and the sites withdraw.
+- **310055 was waiting for silent dropouts** in its second attempt. Two giants put 15 of its 28 sites into one team, as in the trial below.
+
+### The soak
+
+**The soak had not ended when this was written, and its checks run only at its end. So these are times, and no verdict.** They come from its audit log and record after 11 minutes, at a load of 80 to 850.
+It had saved 7,673 of the 10,000 small versions and 18 of the 20 large ones, without an operator. The saboteur was convicted, and nobody else.
+
+A small version took 0.67 s in the median, the slowest 1% took at least 2.8 s, and the worst took 4.0 s. The large study's versions took 28 to 54 s.
+Of 110 aborted rounds, 93 were `site_returned`, 16 lacked deals or uploads, and one was the spoiled sum.
+
+| Fault | Times | Median cost, s | Worst, s |
+|---|--:|--:|--:|
+| The leader dies (targets 3 s and 8 s) | 67 | 1.4 | 3.3 |
+| A hospital reboots | 67 | 1.1 | 2.9 |
+| A follower's disk fills | 1 | 0.3 | 0.3 |
+
+A cost here is the most by which a small study's version, under way when the fault began, exceeded that study's median. That is narrower than [the report's measure](soak.md#the-design), which also charges later versions.
 
 ## A trial before the freeze
 
-Two release builds from the last hour before the freeze played the worlds 300000 to 300075. All 76 passed without teams. With teams, 69 passed and seven did not. No check found a wrong model, and we judge none of the seven to be a fault of the product.
+Two release builds from shortly before the freeze played the worlds 300000 to 300075. All 76 passed without teams. With teams, 69 passed and seven did not. No check found a wrong model, and we judge none of the seven to be a fault of the product.
 
 **Five ran out of time because of silent dropouts.** A simulated dropout says nothing until its attempt ends. If the quorum needs its team, the round [waits as for an outage](../spec/scheduling.md#giving-up), which takes about 110 s under the `max_wait_s` that the simulator signs.
 The simulator gives these worlds 210 to 330 s, so two or three such attempts use that up. To tell a slow study from a stuck one, we played four of them again with 600 s. They still count as failures.
