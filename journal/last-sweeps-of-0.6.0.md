@@ -23,19 +23,18 @@ We judge none of these to be a fault of the product. The three that were broken 
 
 ### The soak
 
-**The soak had not ended when this was written, and its checks run only at its end. So these are times, and no verdict.** They come from its audit log and record after 11 minutes, at a load of 80 to 850.
-It had saved 7,673 of the 10,000 small versions and 18 of the 20 large ones, without an operator. The saboteur was convicted, and nobody else.
+**The soak failed one of its expectations,** since its report charges 8 lost trainings to the nodes' faults, and the limit is 0. It saved all 10,020 versions without an operator, broke no promise, and had a largest error of 5.7e-4. The load was between 80 and 850.
 
-A small version took 0.67 s in the median, the slowest 1% took at least 2.8 s, and the worst took 4.0 s. The large study's versions took 28 to 54 s.
-Of 110 aborted rounds, 93 were `site_returned`, 16 lacked deals or uploads, and one was the spoiled sum.
+In the record, all eight are trainings of the large study that their own site lost in a reboot. So we take this for a fault of the simulator's measure. [`trainings.rs`](../testing/sim/src/verdict/trainings.rs) reads a reboot's round, which is the first study's, as a round of every study. It then follows the training to a later round, and charges it to the last death of a leader. **That is not mended, and the soak has not run again.**
+
+Beyond its training, a version took 0.36 s in the median, 2.91 s in the slowest 1%, and 3.79 s at worst. 167 rounds were aborted. Of 151 repeated trainings, 146 followed their own site's restart.
 
 | Fault | Times | Median cost, s | Worst, s |
 |---|--:|--:|--:|
-| The leader dies (targets 3 s and 8 s) | 67 | 1.4 | 3.3 |
-| A hospital reboots | 67 | 1.1 | 2.9 |
+| The leader dies | 100 | 1.3 | 3.4 |
+| A hospital reboots | 100 | 0.9 | 2.9 |
 | A follower's disk fills | 1 | 0.3 | 0.3 |
-
-A cost here is the most by which a small study's version, under way when the fault began, exceeded that study's median. That is narrower than [the report's measure](soak.md#the-design), which also charges later versions.
+| A hospital spoils a sum | 1 | 0.9 | 0.9 |
 
 ## A trial before the freeze
 
